@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static queue.Contract.CUSTOMER;
 import static queue.Contract.DISPENSER;
 
-import dev.piecewise.runtime.Binding;
+import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,11 +21,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class OnSocketsTest {
-  static final Secret SECRET = Secret.draw(); // Nodes talk only to those that have the same.
+  static final ClusterSecret SECRET = ClusterSecret.draw(); // Nodes talk only to those that have the same.
   static final Codec CODEC = Codec.of(List.of(DISPENSER, CUSTOMER), List.of());
-  static final List<Binding> BINDINGS =
+  static final List<MachineBinding> BINDINGS =
       List.of(
-          Binding.of(_ -> new Dispenser(), DISPENSER), Binding.of(_ -> new Customer(), CUSTOMER));
+          MachineBinding.of(_ -> new Dispenser(), DISPENSER), MachineBinding.of(_ -> new Customer(), CUSTOMER));
 
   @Test
   @Timeout(120)

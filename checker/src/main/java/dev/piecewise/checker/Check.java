@@ -1,8 +1,8 @@
 package dev.piecewise.checker;
 
 import dev.piecewise.checker.drive.Library;
-import dev.piecewise.checker.drive.Playback;
-import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.drive.LibraryReplayer;
+import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
 import dev.piecewise.checker.trace.TraceFile;
@@ -54,7 +54,7 @@ public final class Check implements Cloneable {
   private List<Condition> readiness = List.of();
   private boolean lengthy;
   private Occasion occasion = Occasion.ALWAYS;
-  private Onlooker onlooker = Onlooker.NOBODY;
+  private HandlerListener handlerListener = HandlerListener.NOBODY;
 
   private Check(String name) {
     this.name = name;
@@ -96,22 +96,24 @@ public final class Check implements Cloneable {
 
   /** Must hold in every state. */
   public Check invariant(String name, Predicate<View> holds) {
-    return change(check -> check.invariants = Lists.plus(invariants, new Condition(name, holds)));
+    return change(
+        check -> check.invariants = ImmutableLists.plus(invariants, new Condition(name, holds)));
   }
 
   /** Must hold in some state, so that the check cannot pass by doing nothing. */
   public Check reaches(String name, Predicate<View> holds) {
-    return change(check -> check.goals = Lists.plus(goals, new Condition(name, holds)));
+    return change(check -> check.goals = ImmutableLists.plus(goals, new Condition(name, holds)));
   }
 
   /** Some handler must call {@link Context#mark} with each of these. */
   public Check reachesMark(String... names) {
-    return change(check -> check.marks = Lists.concat(marks, List.of(names)));
+    return change(check -> check.marks = ImmutableLists.concat(marks, List.of(names)));
   }
 
   /** Once faults stop, this comes to hold, from whatever state. */
   public Check finishes(String name, Predicate<View> done) {
-    return change(check -> check.finishes = Lists.plus(finishes, new Condition(name, done)));
+    return change(
+        check -> check.finishes = ImmutableLists.plus(finishes, new Condition(name, done)));
   }
 
   /**
@@ -147,13 +149,15 @@ public final class Check implements Cloneable {
 
   /** A bound of the check's own: no step is taken from a state where this is false. */
   public Check onlyWhile(String name, Predicate<View> holds) {
-    return change(check -> check.constraints = Lists.plus(constraints, new Condition(name, holds)));
+    return change(
+        check -> check.constraints = ImmutableLists.plus(constraints, new Condition(name, holds)));
   }
 
   /** An assumption: a disk is emptied or rolled back only in states where this holds. */
   public Check damageOnlyWhen(String name, Predicate<View> holds) {
     return change(
-        check -> check.damageGuards = Lists.plus(damageGuards, new Condition(name, holds)));
+        check ->
+            check.damageGuards = ImmutableLists.plus(damageGuards, new Condition(name, holds)));
   }
 
   /** What {@link Context#clockMillis} may return, in any order. */
@@ -209,12 +213,12 @@ public final class Check implements Cloneable {
   }
 
   /** Changes nothing that is checked. */
-  public Check observedBy(Onlooker other) {
-    return change(check -> check.onlooker = other);
+  public Check observedBy(HandlerListener other) {
+    return change(check -> check.handlerListener = other);
   }
 
-  public Onlooker onlooker() {
-    return onlooker;
+  public HandlerListener onlooker() {
+    return handlerListener;
   }
 
   /** A new check of other pieces, which has this one's faults and clocks and nothing else. */
@@ -242,7 +246,7 @@ public final class Check implements Cloneable {
   public Replay replay(Path trace, Options options) {
     return library == null
         ? Replayer.replay(this, TraceFile.read(trace), options)
-        : Playback.replay(this, TraceFile.read(trace), options);
+        : LibraryReplayer.replay(this, TraceFile.read(trace), options);
   }
 
   public String name() {

@@ -1,8 +1,8 @@
 package dev.piecewise.checker;
 
 import dev.piecewise.checker.module.Composition;
-import dev.piecewise.checker.module.Lists;
-import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -36,8 +36,8 @@ public final class Piece {
   }
 
   private static Piece empty(String name, boolean model) {
-    var part = new Part(name, model, List.of(), List.of(), Map.of());
-    return new Piece(new Composition(List.of(part), List.of(), List.of()));
+    var primitivePiece = new PrimitivePiece(name, model, List.of(), List.of(), Map.of());
+    return new Piece(new Composition(List.of(primitivePiece), List.of(), List.of()));
   }
 
   /**
@@ -51,7 +51,7 @@ public final class Piece {
     for (Interface<?> face : faces) {
       all.add(face);
     }
-    return with(new Part.Binding(List.copyOf(all), factory, List.of()));
+    return with(new PrimitivePiece.Binding(List.copyOf(all), factory, List.of()));
   }
 
   /** Adds one model that answers at all of these addresses. */
@@ -61,10 +61,12 @@ public final class Piece {
           "%s is real, and no real machine is on several nodes. Make it a Piece.model.", name());
     }
     List<Interface<?>> faces = addresses.stream().<Interface<?>>map(Ref::face).distinct().toList();
-    return with(new Part.Binding(faces, new Part.Sharing(factory), List.copyOf(addresses)));
+    return with(
+        new PrimitivePiece.Binding(
+            faces, new PrimitivePiece.Sharing(factory), List.copyOf(addresses)));
   }
 
-  private Piece with(Part.Binding binding) {
+  private Piece with(PrimitivePiece.Binding binding) {
     if (binding.faces().isEmpty()) {
       throw new CompositionError(
           "A binding in %s names no interface. Give it at least one.", name());
@@ -98,7 +100,7 @@ public final class Piece {
   }
 
   private Piece withRoot(Ref<?> address, Map<Bytes, ?> disk, boolean boots) {
-    Part.Binding binding = part().binding(address.face());
+    PrimitivePiece.Binding binding = part().binding(address.face());
     if (binding == null || !binding.shared().isEmpty()) {
       throw new CompositionError(
           "Cannot start %s, since %s has no class of its own for interface %s. Bind it first.",
@@ -109,7 +111,7 @@ public final class Piece {
       throw new CompositionError(
           "Cannot start %s twice, or with '#' in its name. Give it another name.", address);
     }
-    return with(part().with(new Part.Root(home, Map.copyOf(disk), boots)));
+    return with(part().with(new PrimitivePiece.Root(home, Map.copyOf(disk), boots)));
   }
 
   /** Both pieces together. */
@@ -132,7 +134,9 @@ public final class Piece {
     var watch = new Composition.Watch(name, monitor, composition.scope());
     return new Piece(
         new Composition(
-            composition.parts(), composition.hidings(), Lists.plus(composition.watches(), watch)));
+            composition.parts(),
+            composition.hidings(),
+            ImmutableLists.plus(composition.watches(), watch)));
   }
 
   /** For the checker's own use: this piece with another in the place of a run of its parts. */
@@ -149,7 +153,7 @@ public final class Piece {
     return composition;
   }
 
-  private Part part() {
+  private PrimitivePiece part() {
     if (composition.parts().size() > 1) {
       throw new CompositionError(
           "%s is composed already. Bind and start machines before composing.", name());
@@ -157,7 +161,8 @@ public final class Piece {
     return composition.parts().getFirst();
   }
 
-  private Piece with(Part part) {
-    return new Piece(new Composition(List.of(part), composition.hidings(), composition.watches()));
+  private Piece with(PrimitivePiece primitivePiece) {
+    return new Piece(
+        new Composition(List.of(primitivePiece), composition.hidings(), composition.watches()));
   }
 }

@@ -1,7 +1,7 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.module.Lists;
-import dev.piecewise.checker.plan.Argument;
+import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import java.util.List;
 
 /**
@@ -33,7 +33,7 @@ public record Plan(
 
   public Plan about(Piece... pieces) {
     return new Plan(
-        name, claim, Lists.concat(whole, List.of(pieces)), checks, assumptions, anySize);
+        name, claim, ImmutableLists.concat(whole, List.of(pieces)), checks, assumptions, anySize);
   }
 
   public Plan by(Check... more) {
@@ -41,13 +41,18 @@ public record Plan(
   }
 
   public Plan by(List<Check> more) {
-    return new Plan(name, claim, whole, Lists.concat(checks, more), assumptions, anySize);
+    return new Plan(name, claim, whole, ImmutableLists.concat(checks, more), assumptions, anySize);
   }
 
   /** Lets a driver take the place of whatever a check leaves out. The claim then rests on that. */
   public Plan assuming(Piece model, String why) {
     return new Plan(
-        name, claim, whole, checks, Lists.plus(assumptions, new Assumption(model, why)), anySize);
+        name,
+        claim,
+        whole,
+        checks,
+        ImmutableLists.plus(assumptions, new Assumption(model, why)),
+        anySize);
   }
 
   /** Lets pieces with one name and the same classes speak for each other, whatever their sizes. */
@@ -62,7 +67,7 @@ public record Plan(
    * @throws CompositionError if they would not
    */
   public String verify() {
-    return new Argument(this).verify().describe();
+    return new AssumeGuaranteeRules(this).verify().describe();
   }
 
   /** Verifies the plan and runs its checks. The claim holds if every result passed. */

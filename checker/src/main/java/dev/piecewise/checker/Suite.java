@@ -22,7 +22,7 @@ public interface Suite {
    * How to build this team's real pieces for models of any size. A model that some check refines
    * just as it is used needs none.
    */
-  default List<Counterpart> counterparts() {
+  default List<ModelImplementation> counterparts() {
     return List.of();
   }
 

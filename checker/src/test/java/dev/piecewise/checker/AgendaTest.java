@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.SearchTest.Lock;
 import dev.piecewise.checker.SearchTest.Wanderer;
-import dev.piecewise.checker.search.Agenda;
+import dev.piecewise.checker.search.TimeSlicedRunner;
 import dev.piecewise.machine.Context;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +26,9 @@ class AgendaTest {
   private static final Search DEEP = Search.deep(Bounds.standard(), 1, 20);
 
   private static List<Result> run(Options options, Duration time, Check... checks) {
-    List<Agenda.Item> items = Stream.of(checks).map(it -> new Agenda.Item(it, options)).toList();
-    return new Agenda(items, options.threads(), time, false, () -> {}).run(_ -> {});
+    List<TimeSlicedRunner.Item> items =
+        Stream.of(checks).map(it -> new TimeSlicedRunner.Item(it, options)).toList();
+    return new TimeSlicedRunner(items, options.threads(), time, false, () -> {}).run(_ -> {});
   }
 
   @ParameterizedTest

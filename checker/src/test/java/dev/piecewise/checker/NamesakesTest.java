@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.junit.CheckTests;
-import dev.piecewise.checker.plan.Argument;
+import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,9 +29,9 @@ class NamesakesTest {
   @Test
   void aPlanCannotRestOnACheckWhoseNamesakeRuns() {
     Plan plan = Plan.named("plan").about(FAILING.subject()).by(FAILING);
-    new Argument(plan).verifyFor(List.of(holding(false)));
+    new AssumeGuaranteeRules(plan).verifyFor(List.of(holding(false)));
     for (Check other : List.of(PASSING, PASSING.invariant("it", _ -> true), holding(true))) {
-      assertThatThrownBy(() -> new Argument(plan).verifyFor(List.of(other)))
+      assertThatThrownBy(() -> new AssumeGuaranteeRules(plan).verifyFor(List.of(other)))
           .hasMessageContaining("is not the one that a suite lists");
     }
   }
@@ -50,9 +50,9 @@ class NamesakesTest {
     Search finder = Search.deep(Bounds.standard(), 1, 1);
     Function<Boolean, Check> staged =
         found -> PASSING.search(PASSING.search().from("there", _ -> found, finder, 1));
-    Argument argument = argumentBy(staged.apply(false));
-    argument.verifyFor(List.of(staged.apply(false)));
-    assertThatThrownBy(() -> argument.verifyFor(List.of(staged.apply(true))))
+    AssumeGuaranteeRules assumeGuaranteeRules = argumentBy(staged.apply(false));
+    assumeGuaranteeRules.verifyFor(List.of(staged.apply(false)));
+    assertThatThrownBy(() -> assumeGuaranteeRules.verifyFor(List.of(staged.apply(true))))
         .hasMessageContaining("is not the one that a suite lists");
   }
 
@@ -74,7 +74,7 @@ class NamesakesTest {
         .hasMessageContaining("is not the one that a suite lists");
   }
 
-  private static Argument argumentBy(Check check) {
-    return new Argument(Plan.named("plan").about(check.subject()).by(check));
+  private static AssumeGuaranteeRules argumentBy(Check check) {
+    return new AssumeGuaranteeRules(Plan.named("plan").about(check.subject()).by(check));
   }
 }

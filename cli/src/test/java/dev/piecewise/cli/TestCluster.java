@@ -9,7 +9,7 @@ import dev.piecewise.cli.cluster.LocalCluster;
 import dev.piecewise.cli.cluster.Operators;
 import dev.piecewise.cli.cluster.Ports;
 import dev.piecewise.cli.cluster.Status;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -73,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
     return Operators.connect(cluster.config().node(node).client(), secret(), PATIENCE);
   }
 
-  public Secret secret() {
+  public ClusterSecret secret() {
     return cluster.folder().secretFile().read();
   }
 

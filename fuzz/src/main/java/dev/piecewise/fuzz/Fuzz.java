@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piecewise.cli.Durations;
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +75,7 @@ public final class Fuzz implements Callable<Integer> {
         parser, Long.parseLong(done.group(1)), done.group(2));
     if (keep) {
       Path least = work.resolve("least");
-      Folders.erase(least);
+      DurableFiles.erase(least);
       Files.createDirectory(least);
       jazzer(
           parser,

@@ -1,6 +1,6 @@
 package dev.piecewise.fuzz;
 
-import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ public final class Scratch {
 
   /** The same folder at each call, emptied. */
   public static Path folder() throws IOException {
-    Folders.erase(ROOT);
+    DurableFiles.erase(ROOT);
     return Files.createDirectory(ROOT);
   }
 
@@ -28,7 +28,7 @@ public final class Scratch {
 
   private static void erase() {
     try {
-      Folders.erase(ROOT);
+      DurableFiles.erase(ROOT);
     } catch (IOException _) {
       // It is among the temporary files.
     }

@@ -23,7 +23,7 @@ public final class OwnerTarget implements Target {
     Files.write(folder.resolve("owner"), files.getFirst());
     Files.write(folder.resolve("owner.copy"), files.getLast());
     try {
-      new Ownership(folder, OWNER).claim(false);
+      new FolderOwnership(folder, OWNER).claim(false);
     } catch (StartRefused refusal) {
       Require.that(refusal.getMessage().lines().count() == 1, "a refusal is one line");
       Require.that(
@@ -41,7 +41,7 @@ public final class OwnerTarget implements Target {
 
   private static byte[] claimOf(String owner) throws IOException {
     Path folder = Scratch.folder();
-    new Ownership(folder, owner).claim(true);
+    new FolderOwnership(folder, owner).claim(true);
     return Files.readAllBytes(folder.resolve("owner"));
   }
 }

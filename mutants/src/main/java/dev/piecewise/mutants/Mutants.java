@@ -68,9 +68,9 @@ public final class Mutants implements Callable<Integer> {
   @Option(names = "--list", description = "List the draw instead of running it.")
   private boolean list;
 
-  private final Map<Fate.Kind, Integer> tally = new TreeMap<>();
+  private final Map<MutantResult.Kind, Integer> tally = new TreeMap<>();
   private Population population;
-  private Ordeal ordeal;
+  private MutantRun mutantRun;
 
   public static void main(String[] arguments) {
     // No search may outlive an interrupted draw.
@@ -108,7 +108,7 @@ public final class Mutants implements Callable<Integer> {
   private boolean run(List<Mutant> drawn) throws InterruptedException, ExecutionException {
     Runtime machine = Runtime.getRuntime();
     int jobs = Math.max(1, machine.availableProcessors() / threads);
-    ordeal = new Ordeal(time, threads, seed, machine.maxMemory() / jobs);
+    mutantRun = new MutantRun(time, threads, seed, machine.maxMemory() / jobs);
     var tasks = new ArrayList<Callable<Boolean>>();
     if (!noControl) {
       drawn.stream()
@@ -134,9 +134,9 @@ public final class Mutants implements Callable<Integer> {
 
   /** A kill means nothing if the same checks also fail the code as it is. */
   private boolean control(Component component) throws IOException, InterruptedException {
-    Fate fate = ordeal.run(emptied(component.toString()), component.checks());
-    boolean quiet = fate.kind().isQuiet();
-    System.out.println(component + "\t\tunchanged\t" + (quiet ? "held" : fate.toRow()));
+    MutantResult mutantResult = mutantRun.run(emptied(component.toString()), component.checks());
+    boolean quiet = mutantResult.kind().isQuiet();
+    System.out.println(component + "\t\tunchanged\t" + (quiet ? "held" : mutantResult.toRow()));
     return quiet;
   }
 
@@ -145,12 +145,12 @@ public final class Mutants implements Callable<Integer> {
     synchronized (this) {
       population.write(mutant, folder);
     }
-    Fate fate = ordeal.run(folder, mutant.component().checks());
+    MutantResult mutantResult = mutantRun.run(folder, mutant.component().checks());
     synchronized (this) {
-      tally.merge(fate.kind(), 1, Integer::sum);
-      System.out.println(describe(mutant) + "\t" + fate.toRow());
+      tally.merge(mutantResult.kind(), 1, Integer::sum);
+      System.out.println(describe(mutant) + "\t" + mutantResult.toRow());
     }
-    return fate.kind() != Fate.Kind.INNOCENT;
+    return mutantResult.kind() != MutantResult.Kind.INNOCENT;
   }
 
   private static String describe(Mutant mutant) {

@@ -113,7 +113,8 @@ final class Population {
     Path file = folder.resolve(details.getClassName().asInternalName() + ".class");
     Files.createDirectories(file.getParent());
     byte[] mutated = mutater.getMutation(details.getId()).getBytes();
-    return Files.write(file, Probing.insert(original(details.getClassName()), mutated, details));
+    return Files.write(
+        file, ProbeInserter.insert(original(details.getClassName()), mutated, details));
   }
 
   private byte[] original(ClassName name) {

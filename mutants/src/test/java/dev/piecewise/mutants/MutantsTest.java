@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MutantsTest {
   /** The clock is only a backstop: these checks end by themselves. */
-  private static final Ordeal ORDEAL = new Ordeal(Duration.ofMinutes(5), 2, 1, 1L << 30);
+  private static final MutantRun ORDEAL = new MutantRun(Duration.ofMinutes(5), 2, 1, 1L << 30);
 
   private static final List<String> SMALL_CHECK = List.of("examples.two-phase.3");
 
@@ -51,16 +51,17 @@ class MutantsTest {
   @Test
   void aMutantThatThrowsIsKilledOnlyByACheckThatRunsIt() throws Exception {
     population.write(named("replication.Replica.hasStarted.NegateConditionals.1"), folder);
-    assertThat(ORDEAL.run(folder, SMALL_CHECK).kind()).isEqualTo(Fate.Kind.UNREACHED);
+    assertThat(ORDEAL.run(folder, SMALL_CHECK).kind()).isEqualTo(MutantResult.Kind.UNREACHED);
     assertThat(ORDEAL.run(folder, List.of("replication.safety.deep")).kind())
-        .isEqualTo(Fate.Kind.KILLED);
+        .isEqualTo(MutantResult.Kind.KILLED);
   }
 
   @Test
   void neitherACrashOfTheCheckerNorTheFaultOfOtherCodeIsAKill() throws Exception {
-    assertThat(ORDEAL.run(folder, List.of("no.such.check")).kind()).isEqualTo(Fate.Kind.CRASHED);
+    assertThat(ORDEAL.run(folder, List.of("no.such.check")).kind())
+        .isEqualTo(MutantResult.Kind.CRASHED);
     assertThat(ORDEAL.run(folder, List.of("examples.tickets.strict-model")).kind())
-        .isEqualTo(Fate.Kind.INNOCENT);
+        .isEqualTo(MutantResult.Kind.INNOCENT);
   }
 
   private static Mutant named(String name) {

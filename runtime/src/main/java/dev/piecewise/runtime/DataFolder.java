@@ -9,7 +9,7 @@ import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DamagedDisk;
 import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.DiskStore;
-import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.Scrubber;
 import dev.piecewise.runtime.disk.SharedLog;
@@ -53,10 +53,10 @@ final class DataFolder implements AutoCloseable {
   }
 
   private final Path folder;
-  private final Remains remains;
-  private final Health health;
-  private final Ownership ownership;
-  private final Map<Storage, DiskStore> stores = new EnumMap<>(Storage.class);
+  private final Quarantine quarantine;
+  private final NodeHealth nodeHealth;
+  private final FolderOwnership folderOwnership;
+  private final Map<StorageKind, DiskStore> stores = new EnumMap<>(StorageKind.class);
   private FileChannel lock;
   private Scrubber scrubber;
   private volatile DiskWatchdog watchdog;
@@ -65,46 +65,49 @@ final class DataFolder implements AutoCloseable {
   private boolean warned;
   private final long place;
 
-  DataFolder(NodeSettings settings, List<Binding> bindings, Codec codec, Health health) {
+  DataFolder(
+      NodeSettings settings, List<MachineBinding> bindings, Codec codec, NodeHealth nodeHealth) {
     folder = settings.folder;
-    remains = new Remains(folder);
+    quarantine = new Quarantine(folder);
     replicated = settings.replicated || Files.exists(folder.resolve(REPLICATED));
-    this.health = health;
-    ownership = new Ownership(folder, Ownership.ownerOf(settings.id, settings.cluster));
+    this.nodeHealth = nodeHealth;
+    folderOwnership =
+        new FolderOwnership(folder, FolderOwnership.ownerOf(settings.id, settings.cluster));
     try {
-      Folders.occupy(folder);
+      DurableFiles.occupy(folder);
       lock();
-      Place.requireUnmixed(folder);
-      ownership.claim(
+      FolderCopyDetector.requireUnmixed(folder);
+      folderOwnership.claim(
           Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
       if (replicated) {
-        remains.examineSuspect();
+        quarantine.examineSuspect();
       }
-      List<Storage> needed = bindings.stream().map(Binding::storage).toList();
-      if (needed.contains(Storage.SHARED_LOG)) {
-        remains.resume(folder.resolve(LOG));
+      List<StorageKind> needed = bindings.stream().map(MachineBinding::storage).toList();
+      if (needed.contains(StorageKind.SHARED_LOG)) {
+        quarantine.resume(folder.resolve(LOG));
         stores.put(
-            Storage.SHARED_LOG,
+            StorageKind.SHARED_LOG,
             open(
                 LOG,
-                store -> new SharedLog(store, settings.sharedLog(), codec, health::fail),
-                (store, reason) -> remains.salvageLog(store, settings.sharedLog(), reason)));
+                store -> new SharedLog(store, settings.sharedLog(), codec, nodeHealth::fail),
+                (store, reason) -> quarantine.salvageLog(store, settings.sharedLog(), reason)));
       }
-      if (needed.contains(Storage.ROCKS_DB)) {
+      if (needed.contains(StorageKind.ROCKS_DB)) {
         stores.put(
-            Storage.ROCKS_DB,
+            StorageKind.ROCKS_DB,
             open(
                 TABLE,
-                store -> new RocksStore(store, settings.rocksDb(), codec, health::fail),
-                (store, reason) -> remains.salvageTable(store, settings.rocksDb(), reason)));
+                store -> new RocksStore(store, settings.rocksDb(), codec, nodeHealth::fail),
+                (store, reason) -> quarantine.salvageTable(store, settings.rocksDb(), reason)));
       }
-      place = Place.of(folder);
+      place = FolderCopyDetector.of(folder);
     } catch (IOException | RuntimeException e) {
       close();
       throw switch (e) {
         case StartRefused refused -> refused;
         case DamagedDisk damage -> new StartRefused(irreparable(damage), e);
-        default -> new StartRefused("Cannot use " + folder + ": " + Folders.explain(e) + ".", e);
+        default ->
+            new StartRefused("Cannot use " + folder + ": " + DurableFiles.explain(e) + ".", e);
       };
     }
   }
@@ -114,7 +117,7 @@ final class DataFolder implements AutoCloseable {
       try {
         return openOrSalvage(folder.resolve(name), opener, salvager);
       } catch (IOException | UncheckedIOException e) {
-        if (!replicated || !remains.replaceUnreadable(Folders.explain(e))) {
+        if (!replicated || !quarantine.replaceUnreadable(DurableFiles.explain(e))) {
           throw e;
         }
       }
@@ -122,7 +125,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private DiskStore openOrSalvage(Path store, Opener opener, Salvager salvager) throws IOException {
-    Optional<String> reason = replicated ? remains.takeReport(store) : Optional.empty();
+    Optional<String> reason = replicated ? quarantine.takeReport(store) : Optional.empty();
     if (reason.isEmpty()) {
       try {
         return opener.open(store);
@@ -137,7 +140,7 @@ final class DataFolder implements AutoCloseable {
       salvager.salvage(store, reason.get());
       return opener.open(store);
     } catch (DamagedDisk unattributed) {
-      remains.add(store, unattributed.getMessage());
+      quarantine.add(store, unattributed.getMessage());
       return opener.open(store);
     }
   }
@@ -150,7 +153,7 @@ final class DataFolder implements AutoCloseable {
   /** It is recorded in a file of its own, since a start needs it before it can trust a store. */
   void noteReplicated() throws IOException {
     Files.write(folder.resolve(REPLICATED), new byte[0]);
-    Folders.force(folder);
+    DurableFiles.force(folder);
     replicated = true;
   }
 
@@ -163,7 +166,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   void startMonitoring() {
-    scrubber = new Scrubber(this::scrub, health::fail);
+    scrubber = new Scrubber(this::scrub, nodeHealth::fail);
     watchdog = new DiskWatchdog(this::probe, PROBE_PERIOD);
   }
 
@@ -178,11 +181,11 @@ final class DataFolder implements AutoCloseable {
   private void probe() throws IOException, InterruptedException {
     lock.write(ByteBuffer.allocate(1), 0);
     lock.force(false);
-    DiskStore sharedLog = stores.get(Storage.SHARED_LOG);
+    DiskStore sharedLog = stores.get(StorageKind.SHARED_LOG);
     if (sharedLog != null) {
       var synced = new CountDownLatch(1);
       sharedLog.sync(synced::countDown);
-      while (!synced.await(1, TimeUnit.SECONDS) && !health.hasEnded()) {
+      while (!synced.await(1, TimeUnit.SECONDS) && !nodeHealth.hasEnded()) {
         // A log that has failed or closed never answers.
       }
     }
@@ -198,9 +201,9 @@ final class DataFolder implements AutoCloseable {
       for (DiskStore store : stores.values()) {
         store.verify(reader);
       }
-      ownership.mend();
+      folderOwnership.mend();
       verified = true;
-      health.mark("runtime: scrub passes");
+      nodeHealth.mark("runtime: scrub passes");
     } catch (DamagedDisk damage) {
       verified = false;
       if (replicated) {
@@ -225,36 +228,37 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  Disk disk(Binding binding, String name, Consumer<Object> synced) {
-    DiskStore store = stores.get(binding.storage());
+  Disk disk(MachineBinding machineBinding, String name, Consumer<Object> synced) {
+    DiskStore store = stores.get(machineBinding.storage());
     if (store == null) {
-      throw new IllegalStateException(binding.main() + " is bound without storage");
+      throw new IllegalStateException(machineBinding.main() + " is bound without storage");
     }
-    return store.disk(ownerOf(binding, name), synced);
+    return store.disk(ownerOf(machineBinding, name), synced);
   }
 
-  void adopt(Binding binding, String name, Path sorted) {
-    ((RocksStore) stores.get(binding.storage())).adopt(ownerOf(binding, name), sorted);
+  void adopt(MachineBinding machineBinding, String name, Path sorted) {
+    ((RocksStore) stores.get(machineBinding.storage()))
+        .adopt(ownerOf(machineBinding, name), sorted);
   }
 
   List<String> tablesOf(Interface<?> main) {
-    return ((RocksStore) stores.get(Storage.ROCKS_DB)).ownersAfter(ownerOf(main, ""));
+    return ((RocksStore) stores.get(StorageKind.ROCKS_DB)).ownersAfter(ownerOf(main, ""));
   }
 
-  private static String ownerOf(Binding binding, String name) {
-    return ownerOf(binding.main(), name);
+  private static String ownerOf(MachineBinding machineBinding, String name) {
+    return ownerOf(machineBinding.main(), name);
   }
 
   private static String ownerOf(Interface<?> main, String name) {
     return main.name() + "/" + name;
   }
 
-  void sync(Storage storage, Runnable done) {
-    stores.get(storage).sync(done);
+  void sync(StorageKind storageKind, Runnable done) {
+    stores.get(storageKind).sync(done);
   }
 
-  void awaitSync(Storage storage) {
-    stores.get(storage).awaitSync();
+  void awaitSync(StorageKind storageKind) {
+    stores.get(storageKind).awaitSync();
   }
 
   boolean isCongested() {
@@ -283,10 +287,10 @@ final class DataFolder implements AutoCloseable {
       }
     }
     try {
-      if (replicated && health.diskFault() instanceof DamagedDisk damage) {
-        remains.report(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
-      } else if (replicated && health.diskFault() != null) {
-        remains.suspect(health.diskFault());
+      if (replicated && nodeHealth.diskFault() instanceof DamagedDisk damage) {
+        quarantine.report(folder.resolve(damage.isInTable() ? TABLE : LOG), damage.getMessage());
+      } else if (replicated && nodeHealth.diskFault() != null) {
+        quarantine.suspect(nodeHealth.diskFault());
       }
     } catch (IOException e) {
       log.warn("Cannot note the damage, so the next start must find it again: {}.", e.toString());

@@ -19,13 +19,13 @@ final class Inbox {
   /** Only machines that feed each other without limit can get this far. */
   static final int MAX_INPUTS = 1 << 22;
 
-  private record Bundle(List<Input> inputs, long bytes) {}
+  private record Bundle(List<LoopTask> inputs, long bytes) {}
 
   private final Queue<Bundle> bundles = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   /** Returns false if the inbox has overflowed. */
-  boolean add(List<Input> inputs, long knownBytes) {
+  boolean add(List<LoopTask> inputs, long knownBytes) {
     var bundle = new Bundle(inputs, knownBytes + (long) INPUT_BYTES * inputs.size());
     long total = bytes.addAndGet(bundle.bytes());
     bundles.add(bundle);
@@ -35,7 +35,7 @@ final class Inbox {
   /**
    * Moves whole bundles, until it has moved at least so many inputs or is empty. Returns how many.
    */
-  int drainTo(Queue<Input> ready, int enough) {
+  int drainTo(Queue<LoopTask> ready, int enough) {
     long drainedBytes = 0;
     int moved = 0;
     while (moved < enough && !bundles.isEmpty()) {

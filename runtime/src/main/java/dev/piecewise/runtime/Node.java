@@ -8,7 +8,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.record.Recorder;
-import dev.piecewise.runtime.record.Scope;
+import dev.piecewise.runtime.record.RecordingScope;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -38,31 +38,31 @@ public final class Node implements AutoCloseable {
   private static final Bytes AFTER_EVERY_KEY = Bytes.wrap(filled(1024, (byte) 0xff));
 
   private final int id;
-  private final Health health;
-  private final Directory directory;
+  private final NodeHealth nodeHealth;
+  private final MachineRegistry machineRegistry;
   private final DataFolder folder;
-  private final Arrivals arrivals;
+  private final InboundDispatcher inboundDispatcher;
   private final Network network;
-  private final Lanes lanes;
+  private final MachineLoopGroup machineLoopGroup;
   private final Optional<Recorder> recorder;
-  private final Set<Storage> prepared = EnumSet.noneOf(Storage.class);
+  private final Set<StorageKind> prepared = EnumSet.noneOf(StorageKind.class);
   private boolean started;
   private boolean closed;
 
-  private Node(NodeSettings settings, Codec codec, List<Binding> bindings) {
+  private Node(NodeSettings settings, Codec codec, List<MachineBinding> bindings) {
     id = settings.id;
-    health = new Health(settings.onFailure);
-    directory = new Directory(bindings);
-    folder = new DataFolder(settings, bindings, codec, health);
-    arrivals = new Arrivals(directory, settings.local, health);
-    network = new Network(settings.network(), codec, arrivals);
+    nodeHealth = new NodeHealth(settings.onFailure);
+    machineRegistry = new MachineRegistry(bindings);
+    folder = new DataFolder(settings, bindings, codec, nodeHealth);
+    inboundDispatcher = new InboundDispatcher(machineRegistry, settings.local, nodeHealth);
+    network = new Network(settings.network(), codec, inboundDispatcher);
     network.describeAs(settings.details);
-    recorder = settings.recording.map(scope -> record(scope, codec));
+    recorder = settings.recording.map(recordingScope -> record(recordingScope, codec));
     recorder.ifPresent(network::carry);
     settings.peers.forEach(network::meet);
-    var services = new Services(id, directory, folder, network, health, recorder);
-    lanes = new Lanes(settings, services);
-    directory.runOn(lanes, services);
+    var nodeServices = new NodeServices(id, machineRegistry, folder, network, nodeHealth, recorder);
+    machineLoopGroup = new MachineLoopGroup(settings, nodeServices);
+    machineRegistry.runOn(machineLoopGroup, nodeServices);
   }
 
   /**
@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
    *
    * @throws StartRefused if the folder is in use, another node's, or damaged beyond repair
    */
-  public static Node open(NodeSettings settings, Codec codec, List<Binding> bindings) {
+  public static Node open(NodeSettings settings, Codec codec, List<MachineBinding> bindings) {
     return new Node(settings, codec, bindings);
   }
 
@@ -84,28 +84,28 @@ public final class Node implements AutoCloseable {
     if (started) {
       throw new IllegalStateException("disks are prepared before the node starts");
     }
-    Binding binding = directory.bindingOf(machine.face());
-    Disk disk = folder.disk(binding, machine.name(), _ -> {});
+    MachineBinding machineBinding = machineRegistry.bindingOf(machine.face());
+    Disk disk = folder.disk(machineBinding, machine.name(), _ -> {});
     if (!disk.scan(Bytes.EMPTY, AFTER_EVERY_KEY, 1).isEmpty()) {
       return false;
     }
     disk.write(
         rows.entrySet().stream().map(row -> new Disk.Put(row.getKey(), row.getValue())).toList());
-    prepared.add(binding.storage());
+    prepared.add(machineBinding.storage());
     return true;
   }
 
   /** The same for a machine in RocksDB, with a file from a {@code RowSorter}. */
   public void prepare(Ref<?> machine, Path sorted) {
-    folder.adopt(directory.bindingOf(machine.face()), machine.name(), sorted);
+    folder.adopt(machineRegistry.bindingOf(machine.face()), machine.name(), sorted);
   }
 
   /** Completes once all that is prepared is durable, and never if a disk fails first. */
   public synchronized CompletableFuture<Void> syncPrepared() {
     var all = new ArrayList<CompletableFuture<?>>();
-    for (Storage storage : prepared) {
+    for (StorageKind storageKind : prepared) {
       var synced = new CompletableFuture<Void>();
-      folder.sync(storage, () -> synced.complete(null));
+      folder.sync(storageKind, () -> synced.complete(null));
       all.add(synced);
     }
     return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
@@ -127,9 +127,9 @@ public final class Node implements AutoCloseable {
     } catch (IOException e) {
       throw new StartRefused(e.getMessage(), e);
     }
-    directory.create(roots).forEach(Node::launch);
+    machineRegistry.create(roots).forEach(Node::launch);
     folder.startMonitoring();
-    arrivals.open(lanes.all(), this::isCongested);
+    inboundDispatcher.open(machineLoopGroup.all(), this::isCongested);
   }
 
   public int id() {
@@ -139,7 +139,7 @@ public final class Node implements AutoCloseable {
   /** Creates the machine with this name, unless it is running. */
   public <M> Ref<M> create(Interface<M> face, String name) {
     Ref<M> address = face.at(id, name);
-    directory.create(List.of(address)).forEach(Node::launch);
+    machineRegistry.create(List.of(address)).forEach(Node::launch);
     return address;
   }
 
@@ -153,25 +153,26 @@ public final class Node implements AutoCloseable {
       Function<Ref<M>, Machine<? super M>> factory,
       Interface<M> face,
       Interface<?>... others) {
-    Lane lane = running(beside).lane;
-    Binding binding = Binding.of(self -> factory.apply(self.as(face)), face, others);
-    Cell cell = directory.createFresh(binding, lane);
-    launch(cell);
-    return cell.address.as(face);
+    MachineLoop machineLoop = running(beside).machineLoop;
+    MachineBinding machineBinding =
+        MachineBinding.of(self -> factory.apply(self.as(face)), face, others);
+    MachineInstance machineInstance = machineRegistry.createFresh(machineBinding, machineLoop);
+    launch(machineInstance);
+    return machineInstance.address.as(face);
   }
 
   /** Sends from outside. What one thread sends to one local machine arrives in order. */
   public <M> void send(Ref<M> to, M message) {
     if (to.node() != id) {
-      Lane lane = lanes.inTurn(0);
-      lane.post(new Input.Chore(() -> lane.send(to, message)));
+      MachineLoop machineLoop = machineLoopGroup.inTurn(0);
+      machineLoop.post(new LoopTask.Chore(() -> machineLoop.send(to, message)));
       return;
     }
-    Cell cell = directory.find(to);
-    if (cell == null) {
-      health.mark(Directory.UNDELIVERABLE);
+    MachineInstance machineInstance = machineRegistry.find(to);
+    if (machineInstance == null) {
+      nodeHealth.mark(MachineRegistry.UNDELIVERABLE);
     } else {
-      cell.lane.post(new Input.Message(cell, message));
+      machineInstance.machineLoop.post(new LoopTask.Message(machineInstance, message));
     }
   }
 
@@ -182,11 +183,13 @@ public final class Node implements AutoCloseable {
 
   /** The same, and then does some short work. That is left undone if the node ends first. */
   public void stop(Ref<?> machine, Runnable then) {
-    Cell cell = directory.find(machine);
-    if (cell == null) {
+    MachineInstance machineInstance = machineRegistry.find(machine);
+    if (machineInstance == null) {
       then.run();
     } else {
-      cell.lane.post(List.of(new Input.Chore(cell::stopFromOutside), new Input.Chore(then)), 0);
+      machineInstance.machineLoop.post(
+          List.of(new LoopTask.Chore(machineInstance::stopFromOutside), new LoopTask.Chore(then)),
+          0);
     }
   }
 
@@ -198,8 +201,8 @@ public final class Node implements AutoCloseable {
    */
   public <T, R> CompletableFuture<R> inspect(
       Ref<?> machine, Class<T> type, Function<? super T, ? extends R> reader) {
-    Cell cell = directory.find(machine);
-    if (cell == null) {
+    MachineInstance machineInstance = machineRegistry.find(machine);
+    if (machineInstance == null) {
       return CompletableFuture.failedFuture(notRunning(machine));
     }
     // A node that has failed never looks.
@@ -207,13 +210,13 @@ public final class Node implements AutoCloseable {
     CompletableFuture<R> result = found.thenApply(type::cast).thenApply(reader);
     Runnable look =
         () -> {
-          if (cell.machine() == null) {
+          if (machineInstance.machine() == null) {
             found.completeExceptionally(notRunning(machine));
           } else {
-            found.complete(cell.machine());
+            found.complete(machineInstance.machine());
           }
         };
-    cell.lane.post(new Input.Chore(look));
+    machineInstance.machineLoop.post(new LoopTask.Chore(look));
     return result;
   }
 
@@ -228,19 +231,19 @@ public final class Node implements AutoCloseable {
    * is. Empty on any other thread, and if no machine of this type runs there.
    */
   public <T> Optional<T> inspectNow(Ref<?> machine, Class<T> type) {
-    Cell cell = directory.find(machine);
-    return cell != null && cell.lane.executor.inEventLoop()
-        ? Optional.ofNullable(cell.machine()).filter(type::isInstance).map(type::cast)
+    MachineInstance machineInstance = machineRegistry.find(machine);
+    return machineInstance != null && machineInstance.machineLoop.executor.inEventLoop()
+        ? Optional.ofNullable(machineInstance.machine()).filter(type::isInstance).map(type::cast)
         : Optional.empty();
   }
 
   /** For client sockets, which then need no hop to reach the machines on their loop. */
   public EventLoopGroup eventLoops() {
-    return lanes.eventLoops();
+    return machineLoopGroup.eventLoops();
   }
 
   public EventLoop eventLoopOf(Ref<?> machine) {
-    return running(machine).lane.executor;
+    return running(machine).machineLoop.executor;
   }
 
   /**
@@ -248,7 +251,7 @@ public final class Node implements AutoCloseable {
    * whoever calls {@link #send} should hold back too.
    */
   public boolean isCongested() {
-    return lanes.anyIsCongested() || folder.isCongested();
+    return machineLoopGroup.anyIsCongested() || folder.isCongested();
   }
 
   /** Whether every checksum in the folder has been seen to hold since the start. */
@@ -307,7 +310,7 @@ public final class Node implements AutoCloseable {
 
   /** How often each mark was made. The runtime's own start with "runtime: ". */
   public Map<String, Long> marks() {
-    return health.marks();
+    return nodeHealth.marks();
   }
 
   /** To the machines this is a crash, though one that loses no write. */
@@ -315,34 +318,35 @@ public final class Node implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      health.end();
-      lanes.close();
+      nodeHealth.end();
+      machineLoopGroup.close();
       network.close();
       recorder.ifPresent(Recorder::close);
       folder.close();
     }
   }
 
-  private Recorder record(Scope scope, Codec codec) {
+  private Recorder record(RecordingScope recordingScope, Codec codec) {
     try {
-      return new Recorder(id, scope, codec);
+      return new Recorder(id, recordingScope, codec);
     } catch (IOException failure) {
       network.close();
       folder.close();
-      throw new StartRefused("Cannot record in " + scope.folder() + ": " + failure + ".", failure);
+      throw new StartRefused(
+          "Cannot record in " + recordingScope.folder() + ": " + failure + ".", failure);
     }
   }
 
-  private static void launch(Cell cell) {
-    cell.lane.post(new Input.Start(cell));
+  private static void launch(MachineInstance machineInstance) {
+    machineInstance.machineLoop.post(new LoopTask.Start(machineInstance));
   }
 
-  private Cell running(Ref<?> machine) {
-    Cell cell = directory.find(machine);
-    if (cell == null) {
+  private MachineInstance running(Ref<?> machine) {
+    MachineInstance machineInstance = machineRegistry.find(machine);
+    if (machineInstance == null) {
       throw notRunning(machine);
     }
-    return cell;
+    return machineInstance;
   }
 
   private static NoSuchElementException notRunning(Ref<?> machine) {

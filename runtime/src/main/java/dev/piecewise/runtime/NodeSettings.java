@@ -3,9 +3,9 @@ package dev.piecewise.runtime;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.SharedLog;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Network;
-import dev.piecewise.runtime.net.Secret;
-import dev.piecewise.runtime.record.Scope;
+import dev.piecewise.runtime.record.RecordingScope;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,14 +24,14 @@ public final class NodeSettings {
   final int id;
   final Path folder;
   final Map<Integer, InetSocketAddress> peers;
-  Optional<Scope> recording = Optional.empty();
+  Optional<RecordingScope> recording = Optional.empty();
   String details = "";
   int eventLoops = 1;
   boolean replicated;
   Set<Interface<?>> local = Set.of();
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
 
-  private Secret secret = Secret.draw();
+  private ClusterSecret clusterSecret = ClusterSecret.draw();
   private Duration patience = Duration.ofMillis(200);
   private Duration syncDelay = Duration.ZERO;
   private Duration linkDelay = Duration.ZERO;
@@ -53,8 +53,8 @@ public final class NodeSettings {
   }
 
   /** What this node and its peers prove to each other. Until it is given, no peer is accepted. */
-  public NodeSettings secret(Secret shared) {
-    secret = shared;
+  public NodeSettings secret(ClusterSecret shared) {
+    clusterSecret = shared;
     return this;
   }
 
@@ -116,8 +116,8 @@ public final class NodeSettings {
    * <p>Turn it on to hold real runs to the models. It is off for its cost in disk and CPU: with all
    * of the store recorded, it was in 12.9% of a profile's Java samples. See journal/conformance.md.
    */
-  public NodeSettings recording(Scope scope) {
-    recording = Optional.of(scope);
+  public NodeSettings recording(RecordingScope recordingScope) {
+    recording = Optional.of(recordingScope);
     return this;
   }
 
@@ -161,16 +161,17 @@ public final class NodeSettings {
   }
 
   Network.Settings network() {
-    return new Network.Settings(cluster, secret, id, peers.get(id), patience, linkDelay);
+    return new Network.Settings(cluster, clusterSecret, id, peers.get(id), patience, linkDelay);
   }
 
   SharedLog.Settings sharedLog() {
-    return new SharedLog.Settings(LOG_SEGMENT_BYTES, syncDelay, Ownership.ownerOf(id, cluster));
+    return new SharedLog.Settings(
+        LOG_SEGMENT_BYTES, syncDelay, FolderOwnership.ownerOf(id, cluster));
   }
 
   RocksStore.Settings rocksDb() {
     return new RocksStore.Settings(
-        tableCacheBytes, MEMTABLE_BYTES, flushPause, Ownership.ownerOf(id, cluster));
+        tableCacheBytes, MEMTABLE_BYTES, flushPause, FolderOwnership.ownerOf(id, cluster));
   }
 
   private static int positive(int threads) {

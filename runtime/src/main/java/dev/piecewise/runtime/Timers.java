@@ -7,33 +7,33 @@ import java.util.Arrays;
  * each knows its place and leaves at once.
  */
 final class Timers {
-  private Reminder[] heap = new Reminder[64];
+  private TimerEvent[] heap = new TimerEvent[64];
   private int size;
 
   /** Null if there is none. */
-  Reminder earliest() {
+  TimerEvent earliest() {
     return heap[0];
   }
 
-  void add(Reminder timer) {
+  void add(TimerEvent timer) {
     if (size == heap.length) {
       heap = Arrays.copyOf(heap, 2 * size);
     }
     settle(timer, size++);
   }
 
-  void remove(Reminder timer) {
+  void remove(TimerEvent timer) {
     int index = timer.heapIndex;
-    Reminder last = heap[--size];
+    TimerEvent last = heap[--size];
     heap[size] = null;
-    timer.heapIndex = Reminder.NOWHERE;
+    timer.heapIndex = TimerEvent.NOWHERE;
     if (index < size) {
       settle(last, index);
     }
   }
 
   /** Fills a hole, having moved it up or down to where the timer belongs. */
-  private void settle(Reminder timer, int start) {
+  private void settle(TimerEvent timer, int start) {
     int hole = start;
     while (hole > 0 && isBefore(timer, heap[(hole - 1) / 2])) {
       hole = move((hole - 1) / 2, hole);
@@ -57,7 +57,7 @@ final class Timers {
     return from;
   }
 
-  private static boolean isBefore(Reminder one, Reminder other) {
+  private static boolean isBefore(TimerEvent one, TimerEvent other) {
     return one.deadlineNanos - other.deadlineNanos < 0;
   }
 }

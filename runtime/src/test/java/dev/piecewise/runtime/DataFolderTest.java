@@ -13,7 +13,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.disk.DiskFault;
-import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -81,7 +81,7 @@ class DataFolderTest {
       awaitFailureIf(store.equals("table"));
     }
     assertThat(emptied()).containsExactly(victim);
-    assertThat(new Remains(data).list()).containsExactly(data.resolve(store + ".damaged-1"));
+    assertThat(new Quarantine(data).list()).containsExactly(data.resolve(store + ".damaged-1"));
     assertThat(fileWith(valueOf(victim, FIRST), store + ".damaged-1")).exists();
   }
 
@@ -188,7 +188,7 @@ class DataFolderTest {
   @ValueSource(strings = {"log", "table"})
   void aStoreOfAnotherClusterIsRefusedAndLeftAsItIs(String store) throws Exception {
     stage.open(stage.settings("other", 0, "foreign")).close();
-    Folders.erase(data.resolve(store));
+    DurableFiles.erase(data.resolve(store));
     Files.move(folder.resolve("foreign").resolve(store), data.resolve(store));
     Map<Path, String> before = contentsOf(store);
     assertThatThrownBy(this::start)

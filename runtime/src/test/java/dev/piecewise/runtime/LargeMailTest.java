@@ -29,8 +29,8 @@ class LargeMailTest {
   void start(@TempDir Path folder) {
     stage = new Stage(folder);
     var pool = new MemoryPool(2 * LARGE);
-    Binding puppets =
-        Binding.of(_ -> new Puppet(stage.heard, stage.onStart), ON_LOOP)
+    MachineBinding puppets =
+        MachineBinding.of(_ -> new Puppet(stage.heard, stage.onStart), ON_LOOP)
             .drawingOn(Map.of("pool", pool))
             .countingMail(pool, message -> message instanceof Long bytes ? bytes : 0);
     node = Node.open(stage.settings(0), Stage.CODEC, List.of(puppets));

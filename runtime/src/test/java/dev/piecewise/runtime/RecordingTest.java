@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.runtime.disk.Folders;
-import dev.piecewise.runtime.record.Gap;
-import dev.piecewise.runtime.record.Kind;
-import dev.piecewise.runtime.record.Recorded;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.record.MachineRecorder;
+import dev.piecewise.runtime.record.RecordKind;
+import dev.piecewise.runtime.record.RecordedAction;
 import dev.piecewise.runtime.record.Recorder;
 import dev.piecewise.runtime.record.Recording;
-import dev.piecewise.runtime.record.Scope;
-import dev.piecewise.runtime.record.Tap;
+import dev.piecewise.runtime.record.RecordingGap;
+import dev.piecewise.runtime.record.RecordingScope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -68,8 +68,9 @@ class RecordingTest {
     recording(0).readStartingRows(FIRST, rows::add);
     assertThat(rows).containsExactly(new Disk.Row(Bytes.of("key"), "before"));
     assertThat(read(recording(0)))
-        .map(Recorded::kind)
-        .containsExactly(Kind.STARTED, Kind.CRASHED, Kind.STARTED, Kind.CRASHED);
+        .map(RecordedAction::kind)
+        .containsExactly(
+            RecordKind.STARTED, RecordKind.CRASHED, RecordKind.STARTED, RecordKind.CRASHED);
   }
 
   /** A copy of a running node's folder is what a kill would have left. */
@@ -91,10 +92,10 @@ class RecordingTest {
   void theRingIsReused() throws Exception {
     String large = "x".repeat(1 << 20);
     try (var recorder = new Recorder(0, scope(0), Stage.CODEC)) {
-      Tap tap = started(recorder);
+      MachineRecorder machineRecorder = started(recorder);
       Path records = scope(0).folder().resolve("life-1/records");
       for (int count = 0; count < 80; count++) {
-        tap.taking(large + count);
+        machineRecorder.taking(large + count);
         while (Files.size(records) < (count - 30L) << 20) {
           Thread.sleep(1);
         }
@@ -134,17 +135,17 @@ class RecordingTest {
     life(0, "kept");
     life(0, "lost");
     life(0, "too late");
-    Folders.erase(scope(0).folder().resolve("life-2"));
+    DurableFiles.erase(scope(0).folder().resolve("life-2"));
     assertGap("a life of node 0 is missing", "kept");
   }
 
   @Test
   void aPeerThatDidNotRecordIsAGap() throws Exception {
     try (var recorder = new Recorder(0, scope(0), Stage.CODEC)) {
-      Tap tap = started(recorder);
-      tap.taking("kept");
+      MachineRecorder machineRecorder = started(recorder);
+      machineRecorder.taking("kept");
       recorder.heard(1, Recorder.NO_LIFE, 0);
-      tap.taking("too late");
+      machineRecorder.taking("too late");
     }
     assertGap("heard from node 1, which recorded nothing", "kept");
   }
@@ -178,20 +179,20 @@ class RecordingTest {
     assertThat(Path.of(scope(0).folder() + ".1")).isDirectory();
   }
 
-  private Scope scope(int node) {
-    var watch = new Scope.Watch("all", message -> message instanceof String, true);
-    var silent = new Scope.Watch("all", watch.messages(), false);
-    return new Scope(
+  private RecordingScope scope(int node) {
+    var watch = new RecordingScope.Watch("all", message -> message instanceof String, true);
+    var silent = new RecordingScope.Watch("all", watch.messages(), false);
+    return new RecordingScope(
         folder.resolve("recording" + node),
         "test",
         machine -> Optional.of(machine.equals(FIRST) ? watch : silent),
         Long.MAX_VALUE);
   }
 
-  private static Tap started(Recorder recorder) {
-    Tap tap = recorder.tap(ON_LOOP.at(0, "diskless"), List.of(ON_LOOP));
-    tap.starting(() -> null);
-    return tap;
+  private static MachineRecorder started(Recorder recorder) {
+    MachineRecorder machineRecorder = recorder.tap(ON_LOOP.at(0, "diskless"), List.of(ON_LOOP));
+    machineRecorder.starting(() -> null);
+    return machineRecorder;
   }
 
   private void life(int node, String... messages) throws IOException {
@@ -204,19 +205,22 @@ class RecordingTest {
     return new RandomAccessFile(scope(0).folder().resolve("life-1/records").toFile(), "rw");
   }
 
-  private Recording recording(int... nodes) throws Gap {
+  private Recording recording(int... nodes) throws RecordingGap {
     return new Recording(
         IntStream.of(nodes).mapToObj(it -> scope(it).folder()).toList(), Stage.CODEC);
   }
 
-  private static List<Recorded> read(Recording recording) throws Gap, IOException {
-    var all = new ArrayList<Recorded>();
+  private static List<RecordedAction> read(Recording recording) throws RecordingGap, IOException {
+    var all = new ArrayList<RecordedAction>();
     recording.read(_ -> true, all::add);
     return all;
   }
 
-  private List<Object> messagesIn(int... nodes) throws Gap, IOException {
-    return read(recording(nodes)).stream().map(Recorded::message).filter(it -> it != null).toList();
+  private List<Object> messagesIn(int... nodes) throws RecordingGap, IOException {
+    return read(recording(nodes)).stream()
+        .map(RecordedAction::message)
+        .filter(it -> it != null)
+        .toList();
   }
 
   private void assertGap(String why, Object... before) {
@@ -224,7 +228,7 @@ class RecordingTest {
     assertThatThrownBy(
             () ->
                 recording(0).read(_ -> true, it -> it.message() == null || seen.add(it.message())))
-        .isInstanceOf(Gap.class)
+        .isInstanceOf(RecordingGap.class)
         .hasMessageContaining(why);
     assertThat(seen).containsExactly(before);
   }

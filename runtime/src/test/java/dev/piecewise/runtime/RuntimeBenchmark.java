@@ -48,8 +48,9 @@ final class RuntimeBenchmark {
         case "codec" -> encodeAndDecode(steps);
         case "local" -> bounce(folder, 0, steps);
         case "remote" -> bounce(folder, 1, steps);
-        case "log" -> write(folder, Storage.SHARED_LOG, steps, 1, RuntimeBenchmark::logWrite);
-        case "table" -> write(folder, Storage.ROCKS_DB, steps, 20_000, RuntimeBenchmark::applied);
+        case "log" -> write(folder, StorageKind.SHARED_LOG, steps, 1, RuntimeBenchmark::logWrite);
+        case "table" ->
+            write(folder, StorageKind.ROCKS_DB, steps, 20_000, RuntimeBenchmark::applied);
         default -> throw new IllegalArgumentException("codec, local, remote, log or table");
       }
       System.out.printf(
@@ -89,7 +90,7 @@ final class RuntimeBenchmark {
       var settings =
           new NodeSettings("benchmark", id, folder.resolve("" + id), addresses)
               .secret(Stage.SECRET);
-      nodes.add(Node.open(settings, CODEC, List.of(Binding.of(_ -> bouncer, FACE))));
+      nodes.add(Node.open(settings, CODEC, List.of(MachineBinding.of(_ -> bouncer, FACE))));
       nodes.get(id).start(List.of());
     }
     for (int i = 0; i < REPLICAS * WINDOW; i++) {
@@ -127,11 +128,16 @@ final class RuntimeBenchmark {
   }
 
   private static void write(
-      Path folder, Storage storage, int steps, int perSync, LongFunction<List<Disk.Change>> nth)
+      Path folder,
+      StorageKind storageKind,
+      int steps,
+      int perSync,
+      LongFunction<List<Disk.Change>> nth)
       throws InterruptedException {
     var done = new CountDownLatch(REPLICAS);
-    Binding writers =
-        Binding.of(_ -> new Writer(steps / REPLICAS, perSync, nth, done), FACE).storing(storage);
+    MachineBinding writers =
+        MachineBinding.of(_ -> new Writer(steps / REPLICAS, perSync, nth, done), FACE)
+            .storing(storageKind);
     var settings = new NodeSettings("benchmark", 0, folder, Map.of(0, Stage.freeAddress(0)));
     try (Node node = Node.open(settings, CODEC, List.of(writers))) {
       node.start(IntStream.range(0, REPLICAS).mapToObj(i -> FACE.at(0, "" + i)).toList());

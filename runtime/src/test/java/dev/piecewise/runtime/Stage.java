@@ -11,7 +11,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Puppet.Heard;
 import dev.piecewise.runtime.Puppet.Order;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -30,7 +30,7 @@ import java.util.function.Function;
 /** Real nodes full of {@link Puppet}s, each on a loopback address of its own. */
 final class Stage implements AutoCloseable {
   static final Codec CODEC = Codec.of(List.of(ON_LOOP, ALIAS, ON_STORAGE), List.of());
-  static final Secret SECRET = Secret.draw();
+  static final ClusterSecret SECRET = ClusterSecret.draw();
 
   final Map<Integer, InetSocketAddress> addresses = Map.of(0, freeAddress(0), 1, freeAddress(1));
   final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
@@ -71,8 +71,8 @@ final class Stage implements AutoCloseable {
             settings,
             CODEC,
             List.of(
-                Binding.of(puppets, ON_LOOP, ALIAS).storing(Storage.SHARED_LOG),
-                Binding.of(puppets, ON_STORAGE).storing(Storage.ROCKS_DB)));
+                MachineBinding.of(puppets, ON_LOOP, ALIAS).storing(StorageKind.SHARED_LOG),
+                MachineBinding.of(puppets, ON_STORAGE).storing(StorageKind.ROCKS_DB)));
     nodes.add(node);
     return node;
   }

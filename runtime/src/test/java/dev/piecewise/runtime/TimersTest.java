@@ -11,16 +11,16 @@ class TimersTest {
   void theEarliestIsAlwaysFirstEvenWhereTheClockWraps() {
     var random = new Random(1);
     var timers = new Timers();
-    var armed = new ArrayList<Reminder>();
+    var armed = new ArrayList<TimerEvent>();
     long origin = Long.MAX_VALUE - 500;
     for (int step = 0; step < 50_000; step++) {
       if (random.nextInt(300) >= armed.size()) {
-        var timer = new Reminder(null, step);
+        var timer = new TimerEvent(null, step);
         timer.deadlineNanos = origin + random.nextInt(1000);
         timers.add(timer);
         armed.add(timer);
       } else {
-        Reminder timer =
+        TimerEvent timer =
             random.nextBoolean() ? timers.earliest() : armed.get(random.nextInt(armed.size()));
         timers.remove(timer);
         armed.remove(timer);

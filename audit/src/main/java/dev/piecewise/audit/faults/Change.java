@@ -2,10 +2,10 @@ package dev.piecewise.audit.faults;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Status;
-import dev.piecewise.audit.operator.Verbs;
+import dev.piecewise.audit.operator.Subcommands;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,14 +39,14 @@ final class Change {
   }
 
   /** Cuts a quarter or so off the slot's range, from the far side, so that there is more to cut. */
-  static Change split(Operator operator, Status status, int slot, Dice dice) {
+  static Change split(Operator operator, Status status, int slot, FaultRandom faultRandom) {
     Status.Shard shard = status.ownerOf(slot);
     List<Integer> range =
         shard.slots().stream().filter(r -> slot <= r.get(1) && slot >= r.get(0)).findAny().get();
     int first = range.get(0);
     int last = range.get(1);
-    Miss.unlessAny(last - first, "slots to split off");
-    int width = dice.between(1, Math.max(2, (last - first) / 2));
+    IneffectiveFault.unlessAny(last - first, "slots to split off");
+    int width = faultRandom.between(1, Math.max(2, (last - first) / 2));
     int at = slot - first > last - slot ? first + width : last + 1 - width;
     return new Change(
         operator,
@@ -56,13 +56,14 @@ final class Change {
   }
 
   /** To any of these nodes, but not all to where it is. */
-  static Change move(Operator operator, Status status, int slot, List<Integer> nodes, Dice dice) {
+  static Change move(
+      Operator operator, Status status, int slot, List<Integer> nodes, FaultRandom faultRandom) {
     Status.Shard shard = status.ownerOf(slot);
-    var strangers = new ArrayList<>(dice.shuffled(nodes));
+    var strangers = new ArrayList<>(faultRandom.shuffled(nodes));
     strangers.removeAll(shard.replicas());
-    Miss.unlessAny(strangers.size(), "nodes to move to");
-    int newcomers = dice.between(1, Math.min(REPLICAS, strangers.size()) + 1);
-    var stayers = new ArrayList<>(dice.shuffled(shard.replicas()));
+    IneffectiveFault.unlessAny(strangers.size(), "nodes to move to");
+    int newcomers = faultRandom.between(1, Math.min(REPLICAS, strangers.size()) + 1);
+    var stayers = new ArrayList<>(faultRandom.shuffled(shard.replicas()));
     if (mayBeOutOfDate(status, shard) && stayers.retainAll(nodes)) {
       // It lists a node that has been removed, and no move to that could end.
       newcomers = Math.max(newcomers, REPLICAS - stayers.size());
@@ -177,7 +178,7 @@ final class Change {
     operator.await(this + " succeeded, but the status does not show it", effect);
   }
 
-  Breach overdue() {
+  FatalViolation overdue() {
     return operator.overdue(this + " is not done", obstacle);
   }
 
@@ -188,7 +189,7 @@ final class Change {
   private void ask() {
     try {
       for (int tries = 1; !done; tries++) {
-        Verbs.Outcome outcome = operator.run(verb);
+        Subcommands.Outcome outcome = operator.run(verb);
         done = outcome.succeeded();
         if (!done) {
           obstacle = outcome.lastWords();

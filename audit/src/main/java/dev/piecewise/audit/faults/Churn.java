@@ -23,7 +23,7 @@ final class Churn {
   private final Stopwatch clock;
   private final Nodes nodes;
   private final int hottestSlot;
-  private final Dice dice;
+  private final FaultRandom faultRandom;
   private final Thread thread = Thread.ofPlatform().daemon().name("churn").unstarted(this::run);
 
   /** Held for the length of each change. */
@@ -33,12 +33,12 @@ final class Churn {
   private final List<Event> finished = new CopyOnWriteArrayList<>();
   private volatile Change current;
 
-  Churn(Operator operator, Stopwatch clock, Nodes nodes, int hottestSlot, Dice dice) {
+  Churn(Operator operator, Stopwatch clock, Nodes nodes, int hottestSlot, FaultRandom faultRandom) {
     this.operator = operator;
     this.clock = clock;
     this.nodes = nodes;
     this.hottestSlot = hottestSlot;
-    this.dice = dice;
+    this.faultRandom = faultRandom;
   }
 
   void start() {
@@ -71,11 +71,11 @@ final class Churn {
   private void run() {
     try {
       while (true) {
-        dice.hold(0, 400);
+        faultRandom.hold(0, 400);
         turn.acquire();
         try {
           change(splitWanted.getAndSet(false));
-        } catch (Miss | IOException _) {
+        } catch (IneffectiveFault | IOException _) {
           // There is nothing to do here, or nobody to ask just now.
         } finally {
           turn.release();
@@ -93,15 +93,15 @@ final class Churn {
       return;
     }
     Status status = operator.status();
-    int slot = dice.oneIn(4) ? hottestSlot : dice.between(0, Cluster.SLOTS);
+    int slot = faultRandom.oneIn(4) ? hottestSlot : faultRandom.between(0, Cluster.SLOTS);
     if (splits && status.ownerOf(slot).state().equals("unavailable")) {
       // The nodes that know of its latest split may be the ones that are down.
       return;
     }
     current =
         splits
-            ? Change.split(operator, status, slot, dice)
-            : Change.move(operator, status, slot, nodes.holders(), dice);
+            ? Change.split(operator, status, slot, faultRandom)
+            : Change.move(operator, status, slot, nodes.holders(), faultRandom);
     double from = clock.seconds();
     current.begin();
     while (!current.endsWithin(Duration.ofSeconds(1))) {

@@ -19,7 +19,7 @@ record Damage(Processes processes, Path attic) {
 
   /** Gives a stopped node an older folder to come back with some day. */
   void backUp(int node) throws IOException {
-    Vandal.replace(backup(node), processes.data(node));
+    FileCorruptor.replace(backup(node), processes.data(node));
   }
 
   /** The same for nodes that run. They are paused, so the copies are what a crash would leave. */
@@ -44,21 +44,22 @@ record Damage(Processes processes, Path attic) {
     Files.deleteIfExists(processes.data(node).resolve("was-busy"));
   }
 
-  String inflict(Fault fault, Status status, Dice dice) throws IOException, InterruptedException {
-    List<Integer> replicas = dice.shuffled(dice.any(status.shards()).replicas());
+  String inflict(Fault fault, Status status, FaultRandom faultRandom)
+      throws IOException, InterruptedException {
+    List<Integer> replicas = faultRandom.shuffled(faultRandom.any(status.shards()).replicas());
     boolean flips = fault.name().startsWith("FLIPPED");
-    return flips && dice.oneIn(2)
-        ? whileRunning(fault, replicas.getFirst(), dice)
-        : atTheWorstMoment(fault, replicas, dice);
+    return flips && faultRandom.oneIn(2)
+        ? whileRunning(fault, replicas.getFirst(), faultRandom)
+        : atTheWorstMoment(fault, replicas, faultRandom);
   }
 
   /** It goes on serving from the damaged file. A start verifies every file, and so ends that. */
-  private String whileRunning(Fault fault, int node, Dice dice)
+  private String whileRunning(Fault fault, int node, FaultRandom faultRandom)
       throws IOException, InterruptedException {
-    Edit edit = prepare(fault, node, dice);
-    dice.hold(200, 400);
+    Edit edit = prepare(fault, node, faultRandom);
+    faultRandom.hold(200, 400);
     String what = edit.apply();
-    dice.hold(1_000, 3_000);
+    faultRandom.hold(1_000, 3_000);
     processes.kill(List.of(node));
     processes.start(node);
     return "node %d, running: %s".formatted(node, what);
@@ -68,14 +69,14 @@ record Damage(Processes processes, Path attic) {
    * One replica has missed the latest writes, and of the two that have them one is silent while the
    * other forgets. If the forgetful one then counted, they would be lost.
    */
-  private String atTheWorstMoment(Fault fault, List<Integer> replicas, Dice dice)
+  private String atTheWorstMoment(Fault fault, List<Integer> replicas, FaultRandom faultRandom)
       throws IOException, InterruptedException {
     int forgetful = replicas.get(0);
     List<Integer> witness = replicas.subList(1, 2);
     List<Integer> laggard = replicas.subList(2, 3);
-    Edit edit = prepare(fault, forgetful, dice);
+    Edit edit = prepare(fault, forgetful, faultRandom);
     processes.pause(laggard);
-    dice.hold(1_500, 2_500);
+    faultRandom.hold(1_500, 2_500);
     processes.pause(witness);
     processes.kill(List.of(forgetful));
     try {
@@ -84,17 +85,17 @@ record Damage(Processes processes, Path attic) {
     } finally {
       processes.start(forgetful);
       processes.resume(laggard);
-      dice.hold(1_500, 2_500);
+      faultRandom.hold(1_500, 2_500);
       processes.resume(witness);
     }
   }
 
-  private Edit prepare(Fault fault, int node, Dice dice) throws IOException {
+  private Edit prepare(Fault fault, int node, FaultRandom faultRandom) throws IOException {
     Path data = processes.data(node);
     return switch (fault) {
       case ERASED_FOLDER ->
           () -> {
-            Vandal.erase(data);
+            FileCorruptor.erase(data);
             return "all of it";
           };
       case OLDER_FOLDER ->
@@ -103,12 +104,13 @@ record Damage(Processes processes, Path attic) {
             return "all since its backup";
           };
       case TORN_LOG, FLIPPED_LOG -> {
-        var log = Vandal.Glimpse.ofLog(data);
-        yield () -> fault == Fault.TORN_LOG ? log.tear(dice) : log.flip(dice);
+        var log = FileCorruptor.Glimpse.ofLog(data);
+        yield () -> fault == Fault.TORN_LOG ? log.tear(faultRandom) : log.flip(faultRandom);
       }
-      case FLIPPED_TABLE -> () -> Vandal.flipAny(data.resolve("table"), ".*\\.sst", dice);
+      case FLIPPED_TABLE ->
+          () -> FileCorruptor.flipAny(data.resolve("table"), ".*\\.sst", faultRandom);
       case FLIPPED_SNAPSHOT ->
-          () -> Vandal.flipAny(data.resolve("table"), "MANIFEST-.*|CURRENT", dice);
+          () -> FileCorruptor.flipAny(data.resolve("table"), "MANIFEST-.*|CURRENT", faultRandom);
       default -> throw new IllegalArgumentException(fault + " is no damage");
     };
   }

@@ -6,16 +6,16 @@ import static dev.piecewise.audit.history.Violation.Kind.WRONG_STATUS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
-import dev.piecewise.audit.operator.Verbs;
+import dev.piecewise.audit.operator.Subcommands;
 import dev.piecewise.audit.wire.Client;
-import dev.piecewise.audit.wire.Courier;
 import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.audit.wire.RetryingClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -72,7 +72,7 @@ final class ForeignFolder {
     var operatorThere =
         new Operator(operator.verbs(), List.of("--dir", folder.toString()), operator.recovery());
     for (int node : founders) {
-      Verbs.Outcome outcome =
+      Subcommands.Outcome outcome =
           operator
               .verbs()
               .run(
@@ -104,16 +104,16 @@ final class ForeignFolder {
   }
 
   /** Returns what it did. */
-  String inflict(Dice dice) throws IOException, InterruptedException {
+  String inflict(FaultRandom faultRandom) throws IOException, InterruptedException {
     Status status = operator.awaitWhole();
     List<Integer> candidates = status.holders().stream().filter(founders::contains).toList();
-    Miss.unlessAny(candidates.size(), "founders with shards");
-    int node = dice.any(candidates);
+    IneffectiveFault.unlessAny(candidates.size(), "founders with shards");
+    int node = faultRandom.any(candidates);
     Path data = processes.data(node);
     Path own = folder.resolve("own");
     processes.kill(List.of(node));
-    Vandal.replace(own, data);
-    Vandal.replace(data, data(node));
+    FileCorruptor.replace(own, data);
+    FileCorruptor.replace(data, data(node));
 
     Path file = Files.writeString(folder.resolve("description.json"), Json.write(description()));
     Process process = processes.runNode(node, file);
@@ -132,21 +132,23 @@ final class ForeignFolder {
       process.destroyForcibly().waitFor();
     }
 
-    boolean getsItsOwn = dice.oneIn(2);
+    boolean getsItsOwn = faultRandom.oneIn(2);
     if (getsItsOwn) {
-      Vandal.replace(data, own);
+      FileCorruptor.replace(data, own);
     } else {
-      Vandal.erase(data);
+      FileCorruptor.erase(data);
     }
     processes.start(node);
     operator.awaitWhole();
-    try (var courier = new Courier(List.copyOf(nodes.clients().values()), 0, operator.recovery())) {
+    try (var retryingClient =
+        new RetryingClient(List.copyOf(nodes.clients().values()), 0, operator.recovery())) {
       for (String key : KEYS) {
-        requireAbsent(key, courier.call(List.of("GET", key)), "once it was gone", node);
+        requireAbsent(key, retryingClient.call(List.of("GET", key)), "once it was gone", node);
       }
     }
     if (accepted) {
-      throw new Breach(WRONG_STATUS, "node " + node + " was called up on another cluster's folder");
+      throw new FatalViolation(
+          WRONG_STATUS, "node " + node + " was called up on another cluster's folder");
     }
     return "node %d %s, and then got %s folder"
         .formatted(node, fate, getsItsOwn ? "its own" : "an empty");
@@ -168,7 +170,7 @@ final class ForeignFolder {
 
   private static void requireAbsent(String key, Reply reply, String where, int node) {
     if (reply instanceof Reply.Bulk) {
-      throw new Breach(
+      throw new FatalViolation(
           FOREIGN_DATA,
           "node %d was given another cluster's folder, and %s GET found that cluster's key %s"
               .formatted(node, where, key));
@@ -176,10 +178,10 @@ final class ForeignFolder {
   }
 
   private void writeKeys(InetSocketAddress node) throws IOException {
-    try (var courier = new Courier(List.of(node), 0, operator.recovery())) {
+    try (var retryingClient = new RetryingClient(List.of(node), 0, operator.recovery())) {
       for (int round = 0; round < WRITES_OF_EACH_KEY; round++) {
         for (String key : KEYS) {
-          courier.call(List.of("SET", key, "foreign"));
+          retryingClient.call(List.of("SET", key, "foreign"));
         }
       }
     }

@@ -4,13 +4,13 @@ import static dev.piecewise.audit.history.Violation.Kind.UNAVAILABLE;
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_STATUS;
 
 import dev.piecewise.audit.faults.DiskShim.Trouble;
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
 import dev.piecewise.audit.operator.Status;
 import dev.piecewise.audit.wire.Cluster;
-import dev.piecewise.audit.wire.Courier;
+import dev.piecewise.audit.wire.RetryingClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,23 +31,23 @@ record HungDisk(Operator operator, Nodes nodes, Processes processes, DiskShim sh
   private static final Duration SERVED_WITHIN = Duration.ofSeconds(15);
 
   /** Returns what it did. */
-  String inflict(Dice dice) throws IOException, InterruptedException {
-    int node = dice.any(operator.awaitWhole().holders());
+  String inflict(FaultRandom faultRandom) throws IOException, InterruptedException {
+    int node = faultRandom.any(operator.awaitWhole().holders());
     long startNanos = System.nanoTime();
     shim.begin(Trouble.HUNG, processes.data(node) + "/*", 0);
     Optional<Status> noticed = operator.within(NOTICED_WITHIN, now -> claims(now, node).isEmpty());
     long noticedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     Status status = noticed.isPresent() ? noticed.get() : operator.status();
-    Optional<Integer> restarted = restartIfAllowed(status, node, dice);
+    Optional<Integer> restarted = restartIfAllowed(status, node, faultRandom);
     Optional<String> outage = writeToEveryShard(status, node);
-    dice.hold(1_000, 3_000);
+    faultRandom.hold(1_000, 3_000);
     Status last = operator.status();
-    long blocked = Miss.unlessAny(shim.end(), "calls to the disk");
+    long blocked = IneffectiveFault.unlessAny(shim.end(), "calls to the disk");
 
     String restart = restarted.map(other -> "node " + other).orElse("no node") + " was restarted";
     List<String> claims = claims(noticed.isPresent() ? last : status, node);
     if (noticed.isEmpty() || !claims.isEmpty()) {
-      throw new Breach(
+      throw new FatalViolation(
           WRONG_STATUS,
           "node %d's disk had hung for %s, and the status said that %s. Then %s, and %s"
               .formatted(
@@ -57,7 +57,7 @@ record HungDisk(Operator operator, Nodes nodes, Processes processes, DiskShim sh
                   restart,
                   outage.orElse("every shard took a write")));
     } else if (outage.isPresent()) {
-      throw new Breach(
+      throw new FatalViolation(
           UNAVAILABLE, "node %d's disk hung, %s, and %s".formatted(node, restart, outage.get()));
     }
     return "node %d: %,d calls blocked, shown after %,d ms; %s"
@@ -78,10 +78,10 @@ record HungDisk(Operator operator, Nodes nodes, Processes processes, DiskShim sh
   }
 
   /** Of the nodes that are up and have only healthy shards, it takes one that has the most. */
-  private Optional<Integer> restartIfAllowed(Status status, int hung, Dice dice)
+  private Optional<Integer> restartIfAllowed(Status status, int hung, FaultRandom faultRandom)
       throws InterruptedException {
     Optional<Integer> choice =
-        dice.shuffled(status.ids()).stream()
+        faultRandom.shuffled(status.ids()).stream()
             .filter(node -> node != hung && status.isUp(node))
             .filter(node -> status.shardsOn(node).stream().allMatch(Status.Shard::isHealthy))
             .max(Comparator.comparing(node -> status.shardsOn(node).size()));
@@ -96,8 +96,8 @@ record HungDisk(Operator operator, Nodes nodes, Processes processes, DiskShim sh
   private Optional<String> writeToEveryShard(Status status, int hung) {
     var others = nodes.ids().stream().filter(id -> id != hung).map(nodes.clients()::get).toList();
     for (Status.Shard shard : status.shards()) {
-      try (var courier = new Courier(others, 0, SERVED_WITHIN)) {
-        courier.call(List.of("SET", keyOn(shard), "1"));
+      try (var retryingClient = new RetryingClient(others, 0, SERVED_WITHIN)) {
+        retryingClient.call(List.of("SET", keyOn(shard), "1"));
       } catch (IOException failure) {
         return Optional.of("shard " + shard.id() + " stopped: " + failure.getMessage());
       }

@@ -2,7 +2,7 @@ package dev.piecewise.audit.faults;
 
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_REPLY;
 
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
@@ -52,36 +52,37 @@ final class Membership {
    *
    * @param alone whether no other fault strikes meanwhile, so that a node may be dead for good
    */
-  Prepared prepare(Fault fault, boolean alone, Dice dice) throws IOException, InterruptedException {
+  Prepared prepare(Fault fault, boolean alone, FaultRandom faultRandom)
+      throws IOException, InterruptedException {
     if (fault == Fault.JOIN) {
       if (nodes.holders().size() > Math.max(MOST_HOLDERS, firstHolders)) {
-        remove(dice.any(removable()), false, dice);
+        remove(faultRandom.any(removable()), false, faultRandom);
       }
       operator.awaitWhole();
-      return new Prepared(() -> join(dice), nodes.ids());
+      return new Prepared(() -> join(faultRandom), nodes.ids());
     }
-    growTo(fault == Fault.REMOVE ? firstHolders + 1 : Change.REPLICAS + 1, dice);
+    growTo(fault == Fault.REMOVE ? firstHolders + 1 : Change.REPLICAS + 1, faultRandom);
     if (fault == Fault.DRAIN) {
-      int node = dice.any(operator.awaitWhole().holders());
-      return new Prepared(() -> drainAndUndo(node, dice), nodes.ids());
+      int node = faultRandom.any(operator.awaitWhole().holders());
+      return new Prepared(() -> drainAndUndo(node, faultRandom), nodes.ids());
     }
     operator.awaitWhole();
-    int node = dice.any(removable());
-    boolean dead = alone && dice.oneIn(2);
+    int node = faultRandom.any(removable());
+    boolean dead = alone && faultRandom.oneIn(2);
     List<Integer> others = nodes.ids().stream().filter(other -> other != node).toList();
-    return new Prepared(() -> remove(node, dead, dice), others);
+    return new Prepared(() -> remove(node, dead, faultRandom), others);
   }
 
   /** Adds nodes until so many may hold shards. */
-  void growTo(int holders, Dice dice) throws IOException, InterruptedException {
+  void growTo(int holders, FaultRandom faultRandom) throws IOException, InterruptedException {
     while (nodes.holders().size() < holders) {
       operator.awaitWhole();
-      join(dice);
+      join(faultRandom);
     }
   }
 
   /** Clients ask the new node as soon as the status lists it. It then gets the hottest shard. */
-  private String join(Dice dice) throws IOException, InterruptedException {
+  private String join(FaultRandom faultRandom) throws IOException, InterruptedException {
     List<Integer> before = nodes.ids();
     var adding = Background.run(processes::add);
     List<Status.Node> added = List.of();
@@ -92,13 +93,14 @@ final class Membership {
     added.forEach(node -> nodes.add(node, true));
     adding.await();
     if (added.size() != 1) {
-      throw new Breach(WRONG_REPLY, "add succeeded, but the new nodes in the status are " + added);
+      throw new FatalViolation(
+          WRONG_REPLY, "add succeeded, but the new nodes in the status are " + added);
     }
     int node = added.getFirst().id();
     damage.backUpRunning(List.of(node));
     Status status = operator.status();
     var replicas = new ArrayList<>(List.of(node));
-    dice.shuffled(status.ownerOf(hottestSlot).replicas()).stream()
+    faultRandom.shuffled(status.ownerOf(hottestSlot).replicas()).stream()
         .filter(other -> other != node)
         .limit(Change.REPLICAS - 1)
         .forEach(replicas::add);
@@ -107,15 +109,16 @@ final class Membership {
     return "node %d, then %s".formatted(node, move);
   }
 
-  private String drainAndUndo(int node, Dice dice) throws IOException, InterruptedException {
+  private String drainAndUndo(int node, FaultRandom faultRandom)
+      throws IOException, InterruptedException {
     Change drain = drain(node);
-    dice.hold(500, 1_500);
+    faultRandom.hold(500, 1_500);
     Change.undrain(operator, node).begin().finishAndShow();
     return drain + ", then undone";
   }
 
   /** A live node goes on running, and being asked by clients, for a moment after its removal. */
-  private String remove(int node, boolean dead, Dice dice)
+  private String remove(int node, boolean dead, FaultRandom faultRandom)
       throws IOException, InterruptedException {
     if (dead) {
       processes.kill(List.of(node));
@@ -123,7 +126,7 @@ final class Membership {
     drain(node);
     Change removal = Change.remove(operator, node);
     removal.begin().finishAndShow();
-    dice.hold(500, 1_500);
+    faultRandom.hold(500, 1_500);
     processes.kill(List.of(node));
     nodes.remove(node);
     return removal + (dead ? ", which was dead before its drain" : ", which was running");

@@ -30,12 +30,12 @@ public final class Nemesis implements AutoCloseable {
   private final Nodes nodes;
   private final int hottestSlot;
   private final Path attic;
-  private final Dice dice;
+  private final FaultRandom faultRandom;
   private final Resharder resharder;
   private final Churn churn;
 
   /** Empty if the cluster is on other machines. */
-  private final Optional<Harm> harm;
+  private final Optional<LocalFaults> harm;
 
   private final Optional<Membership> membership;
   private final Optional<ForeignFolder> foreignFolder;
@@ -62,9 +62,9 @@ public final class Nemesis implements AutoCloseable {
     this.attic = Files.createDirectories(attic);
     this.nodes = nodes;
     this.hottestSlot = hottestSlot;
-    dice = new Dice(new SplittableRandom(seed));
+    faultRandom = new FaultRandom(new SplittableRandom(seed));
     resharder = new Resharder(operator, clock, nodes, hottestSlot);
-    churn = new Churn(operator, clock, nodes, hottestSlot, dice.split());
+    churn = new Churn(operator, clock, nodes, hottestSlot, faultRandom.split());
     harm = localFolder.isEmpty() ? Optional.empty() : Optional.of(equip(localFolder.get()));
     membership =
         harm.map(it -> new Membership(operator, nodes, it.processes(), it.damage(), hottestSlot));
@@ -73,15 +73,16 @@ public final class Nemesis implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(lastResort);
   }
 
-  private Harm equip(Path folder) throws IOException {
+  private LocalFaults equip(Path folder) throws IOException {
     Optional<DiskShim> shim = DiskShim.buildIn(attic);
     Map<String, String> environment = shim.map(DiskShim::environment).orElse(Map.of());
     var processes = new Processes(operator.verbs(), folder, nodes::ids, environment);
-    return new Harm(processes, new Firewall(nodes.peers()), shim, new Damage(processes, attic));
+    return new LocalFaults(
+        processes, new Firewall(nodes.peers()), shim, new Damage(processes, attic));
   }
 
   public Optional<Processes> processes() {
-    return harm.map(Harm::processes);
+    return harm.map(LocalFaults::processes);
   }
 
   /** What a fault would take that is not to be had here, if anything. */
@@ -113,7 +114,7 @@ public final class Nemesis implements AutoCloseable {
   public void prepareFor(List<Fault> faults) throws IOException, InterruptedException {
     if (faults.stream().anyMatch(f -> f.means() == Means.DISK_SHIM || f == Fault.OLDER_FOLDER)) {
       double from = clock.seconds();
-      Harm tools = harm.orElseThrow();
+      LocalFaults tools = harm.orElseThrow();
       tools.processes().kill(nodes.ids());
       for (int node : nodes.ids()) {
         tools.damage().backUp(node);
@@ -135,11 +136,11 @@ public final class Nemesis implements AutoCloseable {
   /** Stands in for a fault when they come by other means. */
   public void idle() throws InterruptedException {
     churn.splitNext();
-    dice.hold(3_000, 6_000);
+    faultRandom.hold(3_000, 6_000);
   }
 
   public List<Fault> shuffled(List<Fault> faults) {
-    return dice.shuffled(faults);
+    return faultRandom.shuffled(faults);
   }
 
   /**
@@ -149,11 +150,11 @@ public final class Nemesis implements AutoCloseable {
    * @return nothing if it found nothing to hit
    */
   public Optional<Event> inflict(Fault fault) throws IOException, InterruptedException {
-    Dice own = dice.split();
+    FaultRandom own = faultRandom.split();
     for (int tries = 0; tries < TRIES; tries++) {
       try {
         return Optional.of(strike(fault, own));
-      } catch (Miss _) {
+      } catch (IneffectiveFault _) {
         // Another draw may find something.
       } finally {
         own.hold(200, 2_000);
@@ -162,7 +163,7 @@ public final class Nemesis implements AutoCloseable {
     return Optional.empty();
   }
 
-  private Event strike(Fault fault, Dice own) throws IOException, InterruptedException {
+  private Event strike(Fault fault, FaultRandom own) throws IOException, InterruptedException {
     return switch (fault) {
       case SPLIT, MOVE, KILLED_SPLIT, KILLED_MOVE -> withoutChurn(fault, () -> reshard(fault, own));
       case JOIN, DRAIN, REMOVE ->
@@ -175,7 +176,7 @@ public final class Nemesis implements AutoCloseable {
       }
       case FOREIGN_FOLDER -> withoutChurn(fault, () -> foreignFolder.orElseThrow().inflict(own));
       case HUNG_DISK -> {
-        Harm tools = harm.orElseThrow();
+        LocalFaults tools = harm.orElseThrow();
         var disk = new HungDisk(operator, nodes, tools.processes(), tools.shim().orElseThrow());
         yield withoutChurn(fault, () -> disk.inflict(own));
       }
@@ -191,7 +192,7 @@ public final class Nemesis implements AutoCloseable {
    * fault that restarts several nodes gets only a drain: it would wait for the other verbs, which
    * lock the folder, as they waited for it.
    */
-  private Optional<Fault> membershipChangeBehind(Fault fault, Dice own) {
+  private Optional<Fault> membershipChangeBehind(Fault fault, FaultRandom own) {
     if (behindFaults.isEmpty()
         || fault.means() == Means.FILES
         || (membershipChanges.size() >= behindFaults.size() && !own.oneIn(8))) {
@@ -202,7 +203,7 @@ public final class Nemesis implements AutoCloseable {
     return behindFaults.stream().findFirst().filter(it -> it == Fault.DRAIN || !restartsSeveral);
   }
 
-  private Event hurtDuring(Fault change, Fault fault, Dice own)
+  private Event hurtDuring(Fault change, Fault fault, FaultRandom own)
       throws IOException, InterruptedException {
     behindFaults.remove(change);
     behindFaults.add(change);
@@ -226,7 +227,7 @@ public final class Nemesis implements AutoCloseable {
     }
   }
 
-  private Event hurt(Fault fault, Dice own) throws IOException, InterruptedException {
+  private Event hurt(Fault fault, FaultRandom own) throws IOException, InterruptedException {
     Status status;
     if (fault.means() == Means.FILES) {
       churn.holdOff();
@@ -243,7 +244,7 @@ public final class Nemesis implements AutoCloseable {
     return note(fault, harm.orElseThrow().inflict(fault, status, own), from);
   }
 
-  private String reshard(Fault fault, Dice own) throws IOException, InterruptedException {
+  private String reshard(Fault fault, FaultRandom own) throws IOException, InterruptedException {
     Status status = operator.awaitWhole();
     return fault.means() == Means.VERBS
         ? resharder.undisturbed(fault, status, own)
@@ -284,7 +285,7 @@ public final class Nemesis implements AutoCloseable {
     churn.stop();
     Runtime.getRuntime().removeShutdownHook(lastResort);
     relent();
-    Vandal.erase(attic);
+    FileCorruptor.erase(attic);
   }
 
   private void relent() {

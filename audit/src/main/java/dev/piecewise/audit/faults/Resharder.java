@@ -3,7 +3,7 @@ package dev.piecewise.audit.faults;
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_REPLY;
 
 import dev.piecewise.audit.history.Stopwatch;
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Nodes;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Processes;
@@ -34,10 +34,10 @@ final class Resharder {
     this.nodes = nodes;
   }
 
-  String undisturbed(Fault fault, Status status, Dice dice)
+  String undisturbed(Fault fault, Status status, FaultRandom faultRandom)
       throws IOException, InterruptedException {
     long startNanos = clock.nanos();
-    Change change = plan(fault, status, dice).begin();
+    Change change = plan(fault, status, faultRandom).begin();
     while (!change.shows() && clock.nanos() - startNanos < LONGEST_WAIT_FOR_A_KILL.toNanos()) {
       Thread.sleep(POLL);
     }
@@ -47,23 +47,23 @@ final class Resharder {
   }
 
   /** It counts only if the status still lacks the change once the victim is dead. */
-  String killedHalfWay(Fault fault, Status status, Processes processes, Dice dice)
+  String killedHalfWay(Fault fault, Status status, Processes processes, FaultRandom faultRandom)
       throws IOException, InterruptedException {
-    Change change = plan(fault, status, dice).begin();
+    Change change = plan(fault, status, faultRandom).begin();
     Duration wait =
         (fault.moves() ? quickestMove : quickestSplit)
-            .multipliedBy(dice.between(20, 90))
+            .multipliedBy(faultRandom.between(20, 90))
             .dividedBy(100);
-    int victim = dice.any(change.parties());
+    int victim = faultRandom.any(change.parties());
     Thread.sleep(wait);
     processes.kill(List.of(victim));
     boolean tooLate = change.shows();
-    dice.hold(0, 2_000);
+    faultRandom.hold(0, 2_000);
     processes.start(victim);
     finish(change);
     if (tooLate) {
       took(fault, wait);
-      throw new Miss(change + " was done before the kill");
+      throw new IneffectiveFault(change + " was done before the kill");
     }
     return "%s, with node %d killed after %d ms".formatted(change, victim, wait.toMillis());
   }
@@ -71,14 +71,14 @@ final class Resharder {
   private static void finish(Change change) throws IOException, InterruptedException {
     change.finish();
     if (!change.shows()) {
-      throw new Breach(WRONG_REPLY, change + " succeeded, but the status does not show it");
+      throw new FatalViolation(WRONG_REPLY, change + " succeeded, but the status does not show it");
     }
   }
 
-  private Change plan(Fault fault, Status status, Dice dice) {
+  private Change plan(Fault fault, Status status, FaultRandom faultRandom) {
     return fault.moves()
-        ? Change.move(operator, status, hottestSlot, nodes.holders(), dice)
-        : Change.split(operator, status, hottestSlot, dice);
+        ? Change.move(operator, status, hottestSlot, nodes.holders(), faultRandom)
+        : Change.split(operator, status, hottestSlot, faultRandom);
   }
 
   private void took(Fault fault, Duration time) {

@@ -12,10 +12,10 @@ public final class Snapshot {
   /** The marker by which the node would know a copy stays as it is. */
   public static void putBack(Path backup, Path folder) throws IOException {
     for (Path entry : contentsOf(folder)) {
-      Vandal.erase(entry);
+      FileCorruptor.erase(entry);
     }
     for (Path entry : contentsOf(backup)) {
-      Vandal.replace(folder.resolve(entry.getFileName()), entry);
+      FileCorruptor.replace(folder.resolve(entry.getFileName()), entry);
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
  * them. All three nodes are drained by then, or all but one, so no shard has more than one current
  * replica on an old disk.
  */
-record StaleReplicas(Operator operator, Harm harm, Membership membership, int hottestSlot) {
+record StaleReplicas(Operator operator, LocalFaults harm, Membership membership, int hottestSlot) {
   /**
    * Shards that are put on the three nodes besides the hottest, so that more keys would show it.
    */
@@ -24,23 +24,23 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
   private static final Duration WAIT_WHILE_CUT_OFF = Duration.ofSeconds(3);
 
   /** Returns what it did. */
-  String inflict(Fault fault, Dice dice) throws IOException, InterruptedException {
+  String inflict(Fault fault, FaultRandom faultRandom) throws IOException, InterruptedException {
     Status status = operator.awaitWhole();
-    List<Integer> former = dice.shuffled(status.ownerOf(hottestSlot).replicas());
-    boolean withDirectory = !dice.oneIn(4);
-    gatherOn(former, status, withDirectory, dice);
+    List<Integer> former = faultRandom.shuffled(status.ownerOf(hottestSlot).replicas());
+    boolean withDirectory = !faultRandom.oneIn(4);
+    gatherOn(former, status, withDirectory, faultRandom);
     harm.damage().backUpRunning(former);
-    List<Integer> drained = former.subList(dice.oneIn(4) ? 1 : 0, former.size());
+    List<Integer> drained = former.subList(faultRandom.oneIn(4) ? 1 : 0, former.size());
     // Only now, so that the old folders know nothing of the nodes that join.
-    membership.growTo(Change.REPLICAS + drained.size(), dice);
+    membership.growTo(Change.REPLICAS + drained.size(), faultRandom);
     carryOut(drained.stream().map(node -> Change.drain(operator, node)).toList());
     operator.awaitWhole();
 
     boolean cutOff = fault == Fault.STALE_TOGETHER_CUT_OFF || fault == Fault.STALE_IN_TURN_CUT_OFF;
     long dropped =
         fault == Fault.STALE_TOGETHER || fault == Fault.STALE_TOGETHER_CUT_OFF
-            ? restoreTogether(former, cutOff, dice)
-            : restoreInTurn(former, cutOff, dice);
+            ? restoreTogether(former, cutOff, faultRandom)
+            : restoreInTurn(former, cutOff, faultRandom);
     operator.awaitWhole();
     carryOut(drained.stream().map(node -> Change.undrain(operator, node)).toList());
     return "nodes %s, %d of them drained, %s the directory%s"
@@ -48,16 +48,19 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
             former,
             drained.size(),
             withDirectory ? "with" : "not given",
-            cutOff ? ": %,d packets dropped".formatted(Miss.unlessAny(dropped, "packets")) : "");
+            cutOff
+                ? ": %,d packets dropped".formatted(IneffectiveFault.unlessAny(dropped, "packets"))
+                : "");
   }
 
-  private void gatherOn(List<Integer> former, Status status, boolean withDirectory, Dice dice)
+  private void gatherOn(
+      List<Integer> former, Status status, boolean withDirectory, FaultRandom faultRandom)
       throws InterruptedException {
     var moves = new ArrayList<Change>();
-    dice.shuffled(status.shards()).stream()
+    faultRandom.shuffled(status.shards()).stream()
         .filter(shard -> !shard.replicas().containsAll(former))
         .limit(MORE_SHARDS)
-        .forEach(shard -> moves.add(Change.moveTo(operator, shard, dice.shuffled(former))));
+        .forEach(shard -> moves.add(Change.moveTo(operator, shard, faultRandom.shuffled(former))));
     if (withDirectory) {
       moves.add(Change.moveDirectory(operator, former));
     }
@@ -73,7 +76,7 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
     }
   }
 
-  private long restoreTogether(List<Integer> former, boolean cutOff, Dice dice)
+  private long restoreTogether(List<Integer> former, boolean cutOff, FaultRandom faultRandom)
       throws IOException, InterruptedException {
     Processes processes = harm.processes();
     processes.kill(former);
@@ -88,14 +91,14 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
     operator.await(
         "the restored nodes do not answer",
         now -> starting.isDone() || former.stream().noneMatch(now::isDown));
-    dice.hold(3_000, 5_000);
+    faultRandom.hold(3_000, 5_000);
     long dropped = harm.firewall().heal();
     starting.await();
     return dropped;
   }
 
   /** Follows the documented rule: the next folder only when the status finds nothing wrong. */
-  private long restoreInTurn(List<Integer> former, boolean cutOff, Dice dice)
+  private long restoreInTurn(List<Integer> former, boolean cutOff, FaultRandom faultRandom)
       throws IOException, InterruptedException {
     long dropped = 0;
     if (cutOff) {
@@ -114,7 +117,7 @@ record StaleReplicas(Operator operator, Harm harm, Membership membership, int ho
       harm.damage().restore(node);
       harm.processes().start(node);
     }
-    dice.hold(3_000, 5_000);
+    faultRandom.hold(3_000, 5_000);
     return dropped + harm.firewall().heal();
   }
 }

@@ -36,7 +36,7 @@ final class ConnectionOrder {
   }
 
   /** Once the graph has every transaction that happened. */
-  void constrain(Precedence order) {
+  void constrain(DependencyGraph order) {
     Map<Integer, Sequence> connections = new HashMap<>();
     for (Exchange exchange : history) {
       connections.computeIfAbsent(exchange.connection(), _ -> new Sequence(order)).next(exchange);
@@ -45,7 +45,7 @@ final class ConnectionOrder {
 
   /** What the next command of one connection may have to follow. */
   private final class Sequence {
-    private final Precedence order;
+    private final DependencyGraph order;
 
     /** The last command that keeps its order against everything, or null. */
     private Transaction barrier;
@@ -56,7 +56,7 @@ final class ConnectionOrder {
     /** Of those, the last read of each key and the TXNs on that key since. */
     private final Map<String, List<Transaction>> byKey = new HashMap<>();
 
-    Sequence(Precedence order) {
+    Sequence(DependencyGraph order) {
       this.order = order;
     }
 
@@ -75,7 +75,7 @@ final class ConnectionOrder {
       Transaction done = doneBy.get(exchange);
       if (done != null) {
         overlapping.add(done);
-        IdStory.keysOf(exchange).forEach(key -> on(key).add(done));
+        IdHistory.keysOf(exchange).forEach(key -> on(key).add(done));
       }
     }
 

@@ -18,27 +18,28 @@ public final class HistoryChecker {
   /** The first few violations of each kind. None means that every promise held. */
   public static List<Violation> check(List<Exchange> history) {
     var findings = new Findings();
-    var slates = new Slates(findings);
+    var registerChecker = new RegisterChecker(findings);
     var order = new ConnectionOrder(history);
     var transactions = new ArrayList<Transaction>();
-    Map<Integer, Conversation> conversations = new HashMap<>();
+    Map<Integer, SessionParser> conversations = new HashMap<>();
     Map<String, List<Exchange>> byId = new LinkedHashMap<>();
     for (Exchange exchange : history) {
       if (exchange.verb().startsWith("TXN")) {
         byId.computeIfAbsent(exchange.command().get(1), _ -> new ArrayList<>()).add(exchange);
-      } else if (Slates.concerns(exchange)) {
-        slates.add(exchange);
+      } else if (RegisterChecker.concerns(exchange)) {
+        registerChecker.add(exchange);
       } else {
         conversations
             .computeIfAbsent(
-                exchange.connection(), _ -> new Conversation(transactions, order, findings))
+                exchange.connection(), _ -> new SessionParser(transactions, order, findings))
             .next(exchange);
       }
     }
-    byId.values().forEach(story -> transactions.addAll(new IdStory(story, findings).judge(order)));
-    new Lists(findings).check(transactions, order);
-    new Money(findings).check(transactions);
-    slates.check();
+    byId.values()
+        .forEach(story -> transactions.addAll(new IdHistory(story, findings).judge(order)));
+    new ListAppendChecker(findings).check(transactions, order);
+    new BankChecker(findings).check(transactions);
+    registerChecker.check();
     return findings.all();
   }
 }

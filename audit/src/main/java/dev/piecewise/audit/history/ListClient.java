@@ -1,7 +1,7 @@
 package dev.piecewise.audit.history;
 
-import static dev.piecewise.audit.history.Habit.command;
-import static dev.piecewise.audit.history.Habit.multi;
+import static dev.piecewise.audit.history.ClientBehaviour.command;
+import static dev.piecewise.audit.history.ClientBehaviour.multi;
 
 import dev.piecewise.audit.history.Recorder.Connection;
 import dev.piecewise.audit.wire.Reply;
@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Reads and extends lists, in every way that the wire offers. */
-final class ListClient implements Habit {
+final class ListClient implements ClientBehaviour {
   private final Names names;
   private final RandomGenerator random;
 

@@ -1,7 +1,7 @@
 package dev.piecewise.audit.history;
 
-import static dev.piecewise.audit.history.Habit.command;
-import static dev.piecewise.audit.history.Habit.multi;
+import static dev.piecewise.audit.history.ClientBehaviour.command;
+import static dev.piecewise.audit.history.ClientBehaviour.multi;
 
 import dev.piecewise.audit.wire.Reply;
 import java.io.IOException;
@@ -27,7 +27,7 @@ record Round(Names names, Recorder recorder, Duration limit) {
   void open(int node) throws IOException, InterruptedException {
     var opening = new ArrayList<>(List.of("TXN", names.id(0), "SET", names.word(), "word,"));
     for (String account : names.accounts()) {
-      opening.addAll(List.of("ADD", account, Integer.toString(Teller.LARGEST_AMOUNT)));
+      opening.addAll(List.of("ADD", account, Integer.toString(BankClient.LARGEST_AMOUNT)));
     }
     insist(node, () -> List.of(opening));
   }

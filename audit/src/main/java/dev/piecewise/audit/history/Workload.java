@@ -69,10 +69,10 @@ public final class Workload implements AutoCloseable {
     for (int each = 0; each < crowds; each++) {
       Saved first = newRound();
       first.round().open(first.round().recorder().nodes().getFirst());
-      var crowd = new Crowd(first.round(), () -> stopping);
-      crowd.clients(seeds).forEach(client -> clients.add(threads.submit(client)));
+      var contendingClients = new ContendingClients(first.round(), () -> stopping);
+      contendingClients.clients(seeds).forEach(client -> clients.add(threads.submit(client)));
       var readerSeeds = seeds.split();
-      clients.add(threads.submit(() -> usher(crowd, first, readerSeeds)));
+      clients.add(threads.submit(() -> usher(contendingClients, first, readerSeeds)));
     }
   }
 
@@ -108,20 +108,22 @@ public final class Workload implements AutoCloseable {
   }
 
   /** Gives each node its readers, and moves a crowd on whenever its round is full. */
-  private Void usher(Crowd crowd, Saved first, SplittableRandom seeds)
+  private Void usher(ContendingClients contendingClients, Saved first, SplittableRandom seeds)
       throws IOException, InterruptedException {
     var served = new HashSet<Integer>();
     var readers = new ArrayList<Future<Void>>();
     for (Saved current = first; !stopping; Thread.sleep(POLL)) {
       for (int node : nodes.keySet()) {
         if (served.add(node)) {
-          crowd.readersAt(node, seeds).forEach(reader -> readers.add(threads.submit(reader)));
+          contendingClients
+              .readersAt(node, seeds)
+              .forEach(reader -> readers.add(threads.submit(reader)));
         }
       }
       if (current.exchanges().get() >= EXCHANGES_PER_ROUND) {
         current = newRound();
         open(current.round());
-        crowd.moveTo(current.round());
+        contendingClients.moveTo(current.round());
       }
     }
     await(readers);

@@ -12,15 +12,20 @@ final class Audit {
   private static final int BLOCK = 1 << 18;
 
   private final Sweep sweep;
-  private final Script script;
+  private final TransferGenerator transferGenerator;
   private final Outcomes outcomes;
-  private final Gifts gifts;
+  private final SideCredits sideCredits;
   private final Findings findings;
 
-  Audit(Sweep sweep, Script script, Outcomes outcomes, Gifts gifts, Findings findings) {
-    this.gifts = gifts;
+  Audit(
+      Sweep sweep,
+      TransferGenerator transferGenerator,
+      Outcomes outcomes,
+      SideCredits sideCredits,
+      Findings findings) {
+    this.sideCredits = sideCredits;
     this.sweep = sweep;
-    this.script = script;
+    this.transferGenerator = transferGenerator;
     this.outcomes = outcomes;
     this.findings = findings;
   }
@@ -36,7 +41,7 @@ final class Audit {
       List<Transfer> block =
           IntStream.range(first, Math.min(offered, first + BLOCK))
               .parallel()
-              .mapToObj(script::transfer)
+              .mapToObj(transferGenerator::transfer)
               .toList();
       int number = first;
       for (Transfer transfer : block) {
@@ -48,7 +53,7 @@ final class Audit {
         }
       }
     }
-    gifts.audit(sweep, expected, touched);
+    sideCredits.audit(sweep, expected, touched);
     long money = checkBalances(touched, expected);
     checkJournal(committed);
     return new Verdict(
@@ -72,7 +77,7 @@ final class Audit {
     BitSet unanswered = outcomes.unanswered();
     sweep.read(
         unanswered,
-        number -> Transfer.journalKey(script.id(number)),
+        number -> Transfer.journalKey(transferGenerator.id(number)),
         (number, entry) -> {
           if (!(entry instanceof Reply.Nil)) {
             outcomes.record(number, Outcomes.COMMITTED);
@@ -80,10 +85,11 @@ final class Audit {
         });
     sweep.visit(
         outcomes.unanswered(),
-        script::id,
-        (numbers, courier) -> {
+        transferGenerator::id,
+        (numbers, retryingClient) -> {
           for (int number : numbers) {
-            outcomes.record(number, courier.call(script.transfer(number).command()));
+            outcomes.record(
+                number, retryingClient.call(transferGenerator.transfer(number).command()));
           }
         });
     return unanswered.cardinality();
@@ -94,13 +100,14 @@ final class Audit {
     var money = new LongAdder();
     sweep.read(
         accounts,
-        Script::key,
+        TransferGenerator::key,
         (account, found) -> {
           long due = expected[account];
           if (!found.equals(new Reply.Bulk(Long.toString(due)))) {
-            findings.add(Script.key(account) + " should hold " + due + " but holds " + found);
+            findings.add(
+                TransferGenerator.key(account) + " should hold " + due + " but holds " + found);
           } else if (due < 0) {
-            findings.add(Script.key(account) + " is overdrawn: " + due);
+            findings.add(TransferGenerator.key(account) + " is overdrawn: " + due);
           }
           Ledger.balanceIn(found).ifPresent(money::add);
         });
@@ -110,17 +117,17 @@ final class Audit {
   private void checkJournal(BitSet committed) throws IOException, InterruptedException {
     sweep.read(
         Sweep.upTo(outcomes.offered()),
-        number -> Transfer.journalKey(script.id(number)),
+        number -> Transfer.journalKey(transferGenerator.id(number)),
         (number, found) -> {
           Reply due =
               committed.get(number)
-                  ? new Reply.Bulk(script.transfer(number).journalEntry())
+                  ? new Reply.Bulk(transferGenerator.transfer(number).journalEntry())
                   : new Reply.Nil();
           if (!found.equals(due)) {
             findings.add(
                 "transfer %s %s, but its journal entry is %s"
                     .formatted(
-                        script.id(number),
+                        transferGenerator.id(number),
                         committed.get(number) ? "committed" : "did not commit",
                         found));
           }

@@ -27,11 +27,11 @@ public final class Ledger {
   private static final int SAMPLE = 10_000;
 
   private final Cluster cluster;
-  private final Script script;
+  private final TransferGenerator transferGenerator;
   private final Sweep sweep;
   private final Findings findings = new Findings();
   private final Outcomes outcomes;
-  private final Gifts gifts;
+  private final SideCredits sideCredits;
   private final SplittableRandom arrivals;
   private final long[] opening;
 
@@ -42,10 +42,10 @@ public final class Ledger {
 
   public Ledger(Cluster cluster, int accounts, Skew skew, long seed) {
     this.cluster = cluster;
-    this.script = new Script(cluster, accounts, skew, seed);
+    this.transferGenerator = new TransferGenerator(cluster, accounts, skew, seed);
     this.sweep = new Sweep(cluster);
-    this.outcomes = new Outcomes(script, findings);
-    this.gifts = new Gifts(script, findings);
+    this.outcomes = new Outcomes(transferGenerator, findings);
+    this.sideCredits = new SideCredits(transferGenerator, findings);
     this.arrivals = new SplittableRandom(~seed);
     this.opening = new long[accounts];
   }
@@ -62,17 +62,19 @@ public final class Ledger {
   /** Stores every opening balance, in place of whatever the account held. */
   public void openAccounts() throws IOException, InterruptedException {
     sweep.visit(
-        Sweep.upTo(script.accounts()),
-        Script::key,
-        (accounts, courier) -> {
+        Sweep.upTo(transferGenerator.accounts()),
+        TransferGenerator::key,
+        (accounts, retryingClient) -> {
           // TXN and not MSET: an MSET in doubt might land late, on top of the first transfers.
-          String id = "{" + Script.key(accounts.getFirst()) + "}" + script.run();
+          String id =
+              "{" + TransferGenerator.key(accounts.getFirst()) + "}" + transferGenerator.run();
           var command = new ArrayList<>(List.of("TXN", id));
           for (int account : accounts) {
-            opening[account] = script.openingBalance(account);
-            command.addAll(List.of("SET", Script.key(account), Long.toString(opening[account])));
+            opening[account] = transferGenerator.openingBalance(account);
+            command.addAll(
+                List.of("SET", TransferGenerator.key(account), Long.toString(opening[account])));
           }
-          Reply reply = courier.call(command);
+          Reply reply = retryingClient.call(command);
           if (!reply.equals(new Reply.Status("COMMITTED"))) {
             throw new IOException("opening accounts was answered " + reply);
           }
@@ -82,12 +84,13 @@ public final class Ledger {
   /** Takes what an earlier run left in the accounts as their opening balances. */
   public void adoptAccounts() throws IOException, InterruptedException {
     sweep.read(
-        Sweep.upTo(script.accounts()),
-        Script::key,
+        Sweep.upTo(transferGenerator.accounts()),
+        TransferGenerator::key,
         (account, found) -> opening[account] = balanceIn(found).orElse(-1));
     for (int account = 0; account < opening.length; account++) {
       if (opening[account] < 0) {
-        throw new IOException(Script.key(account) + " holds no balance from an earlier run");
+        throw new IOException(
+            TransferGenerator.key(account) + " holds no balance from an earlier run");
       }
     }
   }
@@ -104,7 +107,7 @@ public final class Ledger {
     var differs = new AtomicBoolean();
     sweep.read(
         sample,
-        Script::key,
+        TransferGenerator::key,
         (account, found) ->
             differs.compareAndSet(false, balanceIn(found).orElse(-1) != opening[account]));
     if (differs.get()) {
@@ -117,12 +120,12 @@ public final class Ledger {
   }
 
   public Load offer(Traffic traffic, Load.Onlooker onlooker) throws IOException {
-    return new Load(cluster, script, traffic, outcomes, arrivals, onlooker);
+    return new Load(cluster, transferGenerator, traffic, outcomes, arrivals, onlooker);
   }
 
   /** Offers other kinds of work, at rates that go with the traffic's, and for as long. */
-  public SideLoad offerBeside(Traffic traffic, Set<Sideline> sidelines) {
-    var books = new Chores.Books(script, outcomes, gifts, findings);
+  public SideLoad offerBeside(Traffic traffic, Set<SideWorkload> sidelines) {
+    var books = new SideClient.Books(transferGenerator, outcomes, sideCredits, findings);
     return new SideLoad(cluster, traffic, sidelines, books, arrivals.split());
   }
 
@@ -133,7 +136,7 @@ public final class Ledger {
 
   /** The key of the account that is drawn most often. */
   public String hottestKey() {
-    return Script.key(script.hottest());
+    return TransferGenerator.key(transferGenerator.hottest());
   }
 
   /**
@@ -141,7 +144,7 @@ public final class Ledger {
    * is below 0, and that exactly the committed transfers have journal entries.
    */
   public Verdict audit() throws IOException, InterruptedException {
-    return new Audit(sweep, script, outcomes, gifts, findings).run(opening);
+    return new Audit(sweep, transferGenerator, outcomes, sideCredits, findings).run(opening);
   }
 
   static OptionalLong balanceIn(Reply reply) {

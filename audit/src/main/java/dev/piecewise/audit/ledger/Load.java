@@ -22,12 +22,12 @@ public final class Load implements AutoCloseable {
   static final long LEAD_NANOS = 500_000_000;
 
   private final long measuredFromNanos;
-  private final List<Future<Waits>> lanes = new ArrayList<>();
+  private final List<Future<Latencies>> lanes = new ArrayList<>();
   private volatile long endNanos;
 
   Load(
       Cluster cluster,
-      Script script,
+      TransferGenerator transferGenerator,
       Traffic traffic,
       Outcomes outcomes,
       SplittableRandom random,
@@ -37,13 +37,15 @@ public final class Load implements AutoCloseable {
     measuredFromNanos = startNanos + traffic.warmUp().toNanos();
     endNanos = measuredFromNanos + traffic.measured().toNanos();
     for (int index = 0; index < traffic.lanes(); index++) {
-      var waits = new Waits(measuredFromNanos, onlooker);
-      var lane = new Lane(index, cluster, script, traffic, outcomes, waits, random.split());
+      var latencies = new Latencies(measuredFromNanos, onlooker);
+      var loadThread =
+          new LoadThread(
+              index, cluster, transferGenerator, traffic, outcomes, latencies, random.split());
       var task =
           new FutureTask<>(
               () -> {
-                lane.run(startNanos, () -> endNanos);
-                return waits;
+                loadThread.run(startNanos, () -> endNanos);
+                return latencies;
               });
       Thread.ofPlatform().daemon().name("lane-" + index).start(task);
       lanes.add(task);
@@ -64,16 +66,16 @@ public final class Load implements AutoCloseable {
   }
 
   /** Returns when the time is over, and each request has been answered or given up. */
-  public Figures await() throws IOException, InterruptedException {
-    var total = new Waits(measuredFromNanos);
-    for (Future<Waits> lane : lanes) {
+  public LoadStatistics await() throws IOException, InterruptedException {
+    var total = new Latencies(measuredFromNanos);
+    for (Future<Latencies> lane : lanes) {
       total.add(Sweep.resultOf(lane));
     }
     return total.figures(endNanos);
   }
 
   /** Offers nothing more, and waits for the answers. */
-  public Figures stop() throws IOException, InterruptedException {
+  public LoadStatistics stop() throws IOException, InterruptedException {
     close();
     return await();
   }

@@ -13,15 +13,15 @@ final class Outcomes {
   /** Only the debit, which is op 0, has a floor to fail. */
   private static final Reply DECLINED = new Reply.Status("DECLINED 0");
 
-  private final Script script;
+  private final TransferGenerator transferGenerator;
   private final Findings findings;
   private final AtomicLong offered = new AtomicLong();
   private final BitSet committed = new BitSet();
   private final BitSet declined = new BitSet();
   private final BitSet refused = new BitSet();
 
-  Outcomes(Script script, Findings findings) {
-    this.script = script;
+  Outcomes(TransferGenerator transferGenerator, Findings findings) {
+    this.transferGenerator = transferGenerator;
     this.findings = findings;
   }
 
@@ -38,12 +38,12 @@ final class Outcomes {
   synchronized Answer record(long number, Reply reply) {
     boolean commit = reply.equals(COMMITTED);
     if (!commit && !reply.equals(DECLINED)) {
-      findings.add("transfer " + script.id(number) + " was answered " + reply);
+      findings.add("transfer " + transferGenerator.id(number) + " was answered " + reply);
       return Answer.NONE;
     }
     int index = Math.toIntExact(number);
     if ((commit ? declined : committed).get(index)) {
-      findings.add("transfer " + script.id(number) + " was both committed and declined");
+      findings.add("transfer " + transferGenerator.id(number) + " was both committed and declined");
     } else {
       (commit ? committed : declined).set(index);
     }

@@ -44,7 +44,7 @@ final class Routes implements Closeable {
     pooled = connections.use() == Connections.Use.POOLED;
     if (pooled) {
       // Enough that reads do not queue here, unseen by the nodes, before they count as silent.
-      double readsInSilence = traffic.readsPerSecondForALane() * Lane.SILENCE_NANOS / 1e9;
+      double readsInSilence = traffic.readsPerSecondForALane() * LoadThread.SILENCE_NANOS / 1e9;
       int readers =
           Math.max(
               READERS_PER_CONNECTION * connections.count(), (int) (readsInSilence / nodes.size()));
@@ -126,7 +126,7 @@ final class Routes implements Closeable {
     }
 
     boolean isPromising(Try attempt) {
-      boolean silent = owed > 0 && attempt.sentNanos() - quietSinceNanos > Lane.SILENCE_NANOS;
+      boolean silent = owed > 0 && attempt.sentNanos() - quietSinceNanos > LoadThread.SILENCE_NANOS;
       return !silent && attempt.request().lastNode != index;
     }
 

@@ -1,7 +1,7 @@
 package dev.piecewise.audit.ledger;
 
-import dev.piecewise.audit.ledger.Chores.Chore;
-import dev.piecewise.audit.ledger.Figures.Spread;
+import dev.piecewise.audit.ledger.LoadStatistics.Spread;
+import dev.piecewise.audit.ledger.SideClient.Chore;
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Cluster;
 import java.io.IOException;
@@ -37,16 +37,16 @@ public final class SideLoad {
   SideLoad(
       Cluster cluster,
       Traffic traffic,
-      Set<Sideline> sidelines,
-      Chores.Books books,
+      Set<SideWorkload> sidelines,
+      SideClient.Books books,
       SplittableRandom seeds) {
     this.traffic = traffic;
-    for (Sideline sideline : sidelines) {
-      double perSecond = sideline.perSecondBeside(traffic.transfersPerSecond());
+    for (SideWorkload sideWorkload : sidelines) {
+      double perSecond = sideWorkload.perSecondBeside(traffic.transfersPerSecond());
       int count = Math.max(LEAST_CLIENTS, (int) (perSecond / MOST_PER_SECOND_FOR_A_CLIENT));
       for (int index = 0; index < count; index++) {
         InetSocketAddress node = cluster.nodes().get(index % cluster.nodes().size());
-        var worker = new Worker(sideline, perSecond / count, node, books, seeds.split());
+        var worker = new Worker(sideWorkload, perSecond / count, node, books, seeds.split());
         var task = new FutureTask<>(worker::run);
         Thread.startVirtualThread(task);
         clients.add(task);
@@ -60,35 +60,35 @@ public final class SideLoad {
       Sweep.resultOf(client);
     }
     var spreads = new TreeMap<String, Spread>();
-    waits.forEach((kind, histogram) -> spreads.put(kind, Waits.spread(histogram)));
+    waits.forEach((kind, histogram) -> spreads.put(kind, Latencies.spread(histogram)));
     return spreads;
   }
 
   private synchronized void record(String kind, long micros) {
-    waits.computeIfAbsent(kind, _ -> Waits.histogram()).recordValue(micros);
+    waits.computeIfAbsent(kind, _ -> Latencies.histogram()).recordValue(micros);
   }
 
   private final class Worker {
-    final Sideline sideline;
+    final SideWorkload sideWorkload;
     final double perSecond;
     final InetSocketAddress node;
     final SplittableRandom random;
-    final Chores chores;
+    final SideClient sideClient;
 
     /** Null while there is no connection. */
     Client client;
 
     Worker(
-        Sideline sideline,
+        SideWorkload sideWorkload,
         double perSecond,
         InetSocketAddress node,
-        Chores.Books books,
+        SideClient.Books books,
         SplittableRandom random) {
-      this.sideline = sideline;
+      this.sideWorkload = sideWorkload;
       this.perSecond = perSecond;
       this.node = node;
       this.random = random;
-      this.chores = new Chores(books, random);
+      this.sideClient = new SideClient(books, random);
     }
 
     Void run() throws IOException, InterruptedException {
@@ -97,7 +97,7 @@ public final class SideLoad {
       for (long at = gapNanos(); at < endNanos; at += gapNanos()) {
         // Thinning the arrivals makes them follow the warm-up's ramp.
         if (random.nextDouble() < traffic.shareAfter(at)) {
-          Chore chore = chores.next(sideline);
+          Chore chore = sideClient.next(sideWorkload);
           Thread.sleep(Duration.ofNanos(startNanos + at - System.nanoTime()));
           long micros = perform(chore, startNanos + at);
           if (at >= warmUpNanos) {
@@ -125,7 +125,7 @@ public final class SideLoad {
         }
         Thread.sleep(BACK_OFF);
       }
-      return Waits.NEVER_MICROS;
+      return Latencies.NEVER_MICROS;
     }
 
     private void hangUp() throws IOException {

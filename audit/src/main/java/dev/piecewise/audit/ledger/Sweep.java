@@ -1,8 +1,8 @@
 package dev.piecewise.audit.ledger;
 
 import dev.piecewise.audit.wire.Cluster;
-import dev.piecewise.audit.wire.Courier;
 import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.audit.wire.RetryingClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 final class Sweep {
   /** Does something with one batch. Runs on many threads at once. */
   interface Visitor {
-    void visit(List<Integer> numbers, Courier courier) throws IOException;
+    void visit(List<Integer> numbers, RetryingClient retryingClient) throws IOException;
   }
 
   private static final int BATCH = 200;
@@ -47,10 +47,10 @@ final class Sweep {
     visit(
         numbers,
         key,
-        (batch, courier) -> {
+        (batch, retryingClient) -> {
           var command = new ArrayList<>(List.of("MGET"));
           batch.forEach(number -> command.add(key.apply(number)));
-          Reply reply = courier.call(command);
+          Reply reply = retryingClient.call(command);
           if (!(reply instanceof Reply.Sequence(var values)) || values.size() != batch.size()) {
             throw new IOException("MGET of " + batch.size() + " keys was answered " + reply);
           }
@@ -66,12 +66,12 @@ final class Sweep {
     var workers = new ArrayList<Future<?>>();
     try (var threads = Executors.newCachedThreadPool()) {
       for (int index = 0; index < WORKERS_PER_NODE * cluster.nodes().size(); index++) {
-        var courier = new Courier(cluster.nodes(), index, PATIENCE);
+        var retryingClient = new RetryingClient(cluster.nodes(), index, PATIENCE);
         workers.add(
             threads.submit(
                 () -> {
-                  try (courier) {
-                    work(numbers, next, key, visitor, courier);
+                  try (retryingClient) {
+                    work(numbers, next, key, visitor, retryingClient);
                   }
                   return null;
                 }));
@@ -84,7 +84,11 @@ final class Sweep {
 
   /** Takes blocks of numbers until none is left, filling a batch for each shard as it goes. */
   private void work(
-      BitSet numbers, AtomicLong next, IntFunction<String> key, Visitor visitor, Courier courier)
+      BitSet numbers,
+      AtomicLong next,
+      IntFunction<String> key,
+      Visitor visitor,
+      RetryingClient retryingClient)
       throws IOException {
     Map<Integer, List<Integer>> byShard = new HashMap<>();
     for (long from; (from = next.getAndAdd(BATCH)) < numbers.length(); ) {
@@ -94,7 +98,7 @@ final class Sweep {
           List<Integer> batch = byShard.computeIfAbsent(shard, _ -> new ArrayList<>());
           batch.add(number);
           if (batch.size() == BATCH) {
-            visitor.visit(byShard.remove(shard), courier);
+            visitor.visit(byShard.remove(shard), retryingClient);
           }
         }
       }
@@ -103,7 +107,7 @@ final class Sweep {
     var rest = new ArrayList<>(byShard.values());
     Collections.shuffle(rest);
     for (List<Integer> batch : rest) {
-      visitor.visit(batch, courier);
+      visitor.visit(batch, retryingClient);
     }
   }
 

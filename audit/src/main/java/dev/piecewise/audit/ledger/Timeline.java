@@ -1,6 +1,6 @@
 package dev.piecewise.audit.ledger;
 
-import dev.piecewise.audit.ledger.Figures.Second;
+import dev.piecewise.audit.ledger.LoadStatistics.Second;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,7 @@ final class Timeline {
     } else {
       due.waits.recordValue(Math.min(LONGEST_MICROS, micros));
     }
-    if (millis > Figures.P99_LIMIT_MS) {
+    if (millis > LoadStatistics.P99_LIMIT_MS) {
       due.slow++;
     }
     if (answer == Answer.COMMITTED) {

@@ -16,7 +16,7 @@ public record Traffic(
     Duration measured,
     int lanes,
     Connections connections,
-    Habits habits) {
+    RetryPolicy habits) {
   private static final double FIRST_SHARE = 0.02;
   private static final double RAMP_OF_WARM_UP = 0.8;
 
@@ -39,7 +39,7 @@ public record Traffic(
         measured,
         lanes,
         Connections.pooled(connections),
-        Habits.STANDARD);
+        RetryPolicy.STANDARD);
   }
 
   /** Transfers and reads, for one lane. */

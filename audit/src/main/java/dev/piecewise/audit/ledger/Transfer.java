@@ -11,7 +11,8 @@ record Transfer(String id, int from, int to, int amount) {
   }
 
   String journalEntry() {
-    String entry = Script.key(from) + " pays " + Script.key(to) + " " + amount + " ";
+    String entry =
+        TransferGenerator.key(from) + " pays " + TransferGenerator.key(to) + " " + amount + " ";
     return entry + ".".repeat(ENTRY_BYTES - entry.length());
   }
 
@@ -20,11 +21,11 @@ record Transfer(String id, int from, int to, int amount) {
         "TXN",
         id,
         "ADDMIN",
-        Script.key(from),
+        TransferGenerator.key(from),
         Integer.toString(-amount),
         "0",
         "ADD",
-        Script.key(to),
+        TransferGenerator.key(to),
         Integer.toString(amount),
         "SET",
         journalKey(id),

@@ -16,17 +16,17 @@ import java.util.function.Predicate;
  * @param target the flags that name the cluster
  * @param recovery how long anything may take once no fault is in its way
  */
-public record Operator(Verbs verbs, List<String> target, Duration recovery) {
+public record Operator(Subcommands verbs, List<String> target, Duration recovery) {
   private static final Duration POLL = Duration.ofMillis(100);
 
-  public Verbs.Outcome run(List<String> words) {
+  public Subcommands.Outcome run(List<String> words) {
     var all = new ArrayList<>(words);
     all.addAll(target);
     return verbs.run(all);
   }
 
   public Status status() throws IOException {
-    Verbs.Outcome outcome = run(List.of("status", "--json"));
+    Subcommands.Outcome outcome = run(List.of("status", "--json"));
     if (!outcome.succeeded()) {
       throw new IOException(outcome.lastWords());
     }
@@ -37,7 +37,7 @@ public record Operator(Verbs verbs, List<String> target, Duration recovery) {
     return await("the cluster has not healed", Status::isWhole);
   }
 
-  /** The first status that is as wanted. If none is in time, that is a {@link Breach}. */
+  /** The first status that is as wanted. If none is in time, that is a {@link FatalViolation}. */
   public Status await(String complaint, Predicate<Status> wanted) throws InterruptedException {
     return within(recovery, wanted).orElseThrow(() -> overdue(complaint, ailments()));
   }
@@ -70,8 +70,8 @@ public record Operator(Verbs verbs, List<String> target, Duration recovery) {
     }
   }
 
-  public Breach overdue(String complaint, String obstacle) {
-    return new Breach(
+  public FatalViolation overdue(String complaint, String obstacle) {
+    return new FatalViolation(
         UNAVAILABLE,
         "%s after %d s with no fault: %s".formatted(complaint, recovery.toSeconds(), obstacle));
   }

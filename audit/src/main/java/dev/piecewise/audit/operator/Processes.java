@@ -20,7 +20,7 @@ public final class Processes {
   private static final Duration POLL = Duration.ofMillis(5);
   private static final Duration LONGEST_LOCK = Duration.ofMinutes(1);
 
-  private final Verbs verbs;
+  private final Subcommands subcommands;
   private final Path folder;
   private final Supplier<List<Integer>> ids;
   private final Map<String, String> environment;
@@ -30,9 +30,12 @@ public final class Processes {
 
   /** Nodes that it starts get this environment on top of ours. */
   public Processes(
-      Verbs verbs, Path folder, Supplier<List<Integer>> ids, Map<String, String> environment)
+      Subcommands subcommands,
+      Path folder,
+      Supplier<List<Integer>> ids,
+      Map<String, String> environment)
       throws IOException {
-    this.verbs = verbs;
+    this.subcommands = subcommands;
     this.folder = folder.toRealPath();
     this.ids = ids;
     this.environment = Map.copyOf(environment);
@@ -97,7 +100,7 @@ public final class Processes {
    * the process, which also ends with this one.
    */
   public Process runNode(int node, Path description) throws IOException {
-    var words = new ArrayList<>(verbs.launcher());
+    var words = new ArrayList<>(subcommands.launcher());
     words.addAll(
         List.of("node", "--id=" + node, "--data=" + data(node), "--config=" + description));
     words.add("--until-end-of-input");
@@ -117,7 +120,7 @@ public final class Processes {
     launch("up");
   }
 
-  /** A {@link Breach} if some node is dead, or has logged an error since the last time. */
+  /** A {@link FatalViolation} if some node is dead, or has logged an error since the last time. */
   public void requireSound() throws IOException {
     for (int node : ids()) {
       List<String> news = news(node);
@@ -126,7 +129,7 @@ public final class Processes {
               .filter(line -> line.contains(" ERROR ") || line.contains("Exception in thread"))
               .findFirst();
       if (error.isPresent() || find(node).isEmpty()) {
-        throw new Breach(
+        throw new FatalViolation(
             BREAKDOWN,
             "node %d broke down (see %s): %s"
                 .formatted(node, log(node), error.orElse("it stopped by itself")));
@@ -146,7 +149,7 @@ public final class Processes {
 
   /** It tries again for as long as a change of membership has the folder locked. */
   private void launch(String... verb) {
-    var words = new ArrayList<>(verbs.launcher());
+    var words = new ArrayList<>(subcommands.launcher());
     words.addAll(List.of(verb));
     words.addAll(List.of("--dir", folder.toString()));
     Instant deadline = Instant.now().plus(LONGEST_LOCK);
@@ -157,7 +160,8 @@ public final class Processes {
       } catch (IOException failure) {
         if (!failure.getMessage().contains("is in use by another")
             || Instant.now().isAfter(deadline)) {
-          throw new Breach(BREAKDOWN, String.join(" ", verb) + " failed: " + failure.getMessage());
+          throw new FatalViolation(
+              BREAKDOWN, String.join(" ", verb) + " failed: " + failure.getMessage());
         }
       }
     }

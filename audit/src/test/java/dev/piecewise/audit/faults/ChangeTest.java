@@ -40,8 +40,8 @@ class ChangeTest {
     var shard = new Status.Shard(0, List.of(List.of(0, 9)), List.of(0, 1, 2), null, state);
     var status = new Status(nodes, List.of(shard), null, HOLDERS, 0);
     return IntStream.range(0, 20)
-        .mapToObj(seed -> new Dice(new SplittableRandom(seed)))
-        .map(dice -> Change.move(null, status, 0, HOLDERS, dice).toString())
+        .mapToObj(seed -> new FaultRandom(new SplittableRandom(seed)))
+        .map(faultRandom -> Change.move(null, status, 0, HOLDERS, faultRandom).toString())
         .toList();
   }
 }

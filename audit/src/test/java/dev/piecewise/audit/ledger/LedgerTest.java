@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.audit.ledger.FakeBank.Defect;
-import dev.piecewise.audit.wire.Courier;
+import dev.piecewise.audit.wire.RetryingClient;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LedgerTest {
   private static final Traffic BRIEF = Traffic.light(5_000, Duration.ofMillis(400));
 
-  private record Run(Figures figures, Verdict verdict) {}
+  private record Run(LoadStatistics figures, Verdict verdict) {}
 
   private static Run runAgainst(Defect defect) throws Exception {
     try (var bank = new FakeBank(defect)) {
@@ -79,23 +79,30 @@ class LedgerTest {
   @Test
   void aTransferThatNobodyHeardOfIsNotPaidAgainOnceItsIdIsForgotten() throws Exception {
     try (var bank = new FakeBank(Defect.NONE);
-        var courier = new Courier(bank.cluster().nodes(), 0, Duration.ofMinutes(1))) {
-      var script = new Script(bank.cluster(), 100, Skew.steady(0), 1);
+        var retryingClient = new RetryingClient(bank.cluster().nodes(), 0, Duration.ofMinutes(1))) {
+      var transferGenerator = new TransferGenerator(bank.cluster(), 100, Skew.steady(0), 1);
       var findings = new Findings();
-      var outcomes = new Outcomes(script, findings);
-      long[] opening = new long[script.accounts()];
+      var outcomes = new Outcomes(transferGenerator, findings);
+      long[] opening = new long[transferGenerator.accounts()];
       for (int account = 0; account < opening.length; account++) {
         opening[account] = 1_000;
-        courier.call(List.of("TXN", "open" + account, "SET", Script.key(account), "1000"));
+        retryingClient.call(
+            List.of("TXN", "open" + account, "SET", TransferGenerator.key(account), "1000"));
       }
-      courier.call(script.transfer(outcomes.nextNumber()).command());
+      retryingClient.call(transferGenerator.transfer(outcomes.nextNumber()).command());
       // This one never arrives.
       outcomes.nextNumber();
       bank.forgetIds();
 
       var sweep = new Sweep(bank.cluster());
       Verdict verdict =
-          new Audit(sweep, script, outcomes, new Gifts(script, findings), findings).run(opening);
+          new Audit(
+                  sweep,
+                  transferGenerator,
+                  outcomes,
+                  new SideCredits(transferGenerator, findings),
+                  findings)
+              .run(opening);
 
       assertThat(verdict.examples()).isEmpty();
       assertThat(verdict.committed()).isEqualTo(2);

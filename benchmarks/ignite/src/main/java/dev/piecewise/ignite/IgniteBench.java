@@ -1,8 +1,8 @@
 package dev.piecewise.ignite;
 
-import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.LoadStatistics;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.audit.wire.Cluster;
@@ -10,10 +10,10 @@ import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.cli.bench.BenchReport;
 import dev.piecewise.cli.bench.Costs;
-import dev.piecewise.cli.bench.LadderReport;
+import dev.piecewise.cli.bench.RateSweepReport;
 import dev.piecewise.cli.cluster.Folders;
 import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.Usage;
+import dev.piecewise.store.server.node.ResourceUsage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -92,7 +92,7 @@ public final class IgniteBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LadderReport report;
+    RateSweepReport report;
     try (var members = new Members(parent)) {
       progress("Starting Ignite...");
       members.start(settings, spec.commandLine().getParseResult().originalArgs());
@@ -105,7 +105,7 @@ public final class IgniteBench implements Callable<Integer> {
       progress("Opening %,d accounts...".formatted(accounts));
       ledger.openAccounts();
       var first = new Traffic(rates.getFirst(), warmUp, time, 1, connections);
-      var steps = LadderReport.climb(traffic -> measure(ledger, members, traffic), first, rates);
+      var steps = RateSweepReport.climb(traffic -> measure(ledger, members, traffic), first, rates);
       progress("Auditing...");
       Verdict audit = ledger.audit();
       var setting =
@@ -117,7 +117,7 @@ public final class IgniteBench implements Callable<Integer> {
               seed,
               rates.getFirst(),
               List.of());
-      report = new LadderReport(setting, audit.passed(), steps, audit);
+      report = new RateSweepReport(setting, audit.passed(), steps, audit);
     }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
@@ -128,32 +128,35 @@ public final class IgniteBench implements Callable<Integer> {
     return report.auditPassed() ? Exit.HELD : Exit.FAILED;
   }
 
-  private LadderReport.Step measure(Ledger ledger, Members members, Traffic traffic)
+  private RateSweepReport.Step measure(Ledger ledger, Members members, Traffic traffic)
       throws IOException, InterruptedException {
     progress("Offering %,.0f transfers/s...".formatted(traffic.transfersPerSecond()));
     try (Load load = ledger.offer(traffic)) {
       load.awaitWarmUp();
-      List<Usage> before = members.usage();
-      Usage loadBefore = Usage.of(ProcessHandle.current());
-      Figures figures = load.await();
-      List<Usage> after = members.usage();
-      Usage loadAfter = Usage.of(ProcessHandle.current());
-      double commits = (double) figures.committed();
+      List<ResourceUsage> before = members.usage();
+      ResourceUsage loadBefore = ResourceUsage.of(ProcessHandle.current());
+      LoadStatistics loadStatistics = load.await();
+      List<ResourceUsage> after = members.usage();
+      ResourceUsage loadAfter = ResourceUsage.of(ProcessHandle.current());
+      double commits = (double) loadStatistics.committed();
       var costs =
           new Costs(
-              1e3 * (sum(after, Usage::cpuMillis) - sum(before, Usage::cpuMillis)) / commits,
+              1e3
+                  * (sum(after, ResourceUsage::cpuMillis) - sum(before, ResourceUsage::cpuMillis))
+                  / commits,
               1e3 * (loadAfter.cpuMillis() - loadBefore.cpuMillis()) / commits,
-              (sum(after, Usage::writtenBytes) - sum(before, Usage::writtenBytes)) / commits,
-              sum(after, Usage::residentBytes),
-              after.stream().mapToLong(Usage::peakResidentBytes).max().orElseThrow(),
+              (sum(after, ResourceUsage::writtenBytes) - sum(before, ResourceUsage::writtenBytes))
+                  / commits,
+              sum(after, ResourceUsage::residentBytes),
+              after.stream().mapToLong(ResourceUsage::peakResidentBytes).max().orElseThrow(),
               0,
               0,
               Map.of());
-      return new LadderReport.Step(traffic, figures, costs);
+      return new RateSweepReport.Step(traffic, loadStatistics, costs);
     }
   }
 
-  private static long sum(List<Usage> processes, ToLongFunction<Usage> counter) {
+  private static long sum(List<ResourceUsage> processes, ToLongFunction<ResourceUsage> counter) {
     return processes.stream().mapToLong(counter).sum();
   }
 

@@ -2,7 +2,7 @@ package dev.piecewise.ignite;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Folders;
-import dev.piecewise.store.server.node.Usage;
+import dev.piecewise.store.server.node.ResourceUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -112,8 +112,8 @@ final class Members implements AutoCloseable {
     }
   }
 
-  List<Usage> usage() {
-    return processes.stream().map(process -> Usage.of(process.toHandle())).toList();
+  List<ResourceUsage> usage() {
+    return processes.stream().map(process -> ResourceUsage.of(process.toHandle())).toList();
   }
 
   private Path log(int process) {

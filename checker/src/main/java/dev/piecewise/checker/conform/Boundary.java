@@ -10,9 +10,9 @@ import java.util.List;
  * @param visible the interfaces on which their messages count
  */
 public record Boundary(Interface<?> machines, List<Interface<?>> visible) {
-  boolean shows(Entry entry) {
-    return entry.kind() != Entry.Kind.NOTED
-        && entry.machine().face().equals(machines)
-        && (entry.to() == null || visible.contains(entry.to().face()));
+  boolean shows(RecordedStep recordedStep) {
+    return recordedStep.kind() != RecordedStep.Kind.NOTED
+        && recordedStep.machine().face().equals(machines)
+        && (recordedStep.to() == null || visible.contains(recordedStep.to().face()));
   }
 }

@@ -1,6 +1,6 @@
 package dev.piecewise.checker.conform;
 
-import dev.piecewise.checker.conform.Finding.Verdict;
+import dev.piecewise.checker.conform.ConformanceResult.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,40 +36,40 @@ public record Conformance(Path scratch, Path excerpts) {
   /** One follower's part in a pass. */
   private static final class Progress {
     long entries;
-    Unexplained violation;
-    Lost lost;
+    ConformanceViolation violation;
+    ValidationInconclusive validationInconclusive;
 
     boolean hasEnded() {
-      return violation != null || lost != null;
+      return violation != null || validationInconclusive != null;
     }
 
-    void follow(Follower follower, Entry entry) {
+    void follow(TraceValidator traceValidator, RecordedStep recordedStep) {
       if (!hasEnded()) {
         entries++;
-        judge(() -> follower.follow(entry));
+        judge(() -> traceValidator.follow(recordedStep));
       }
     }
 
-    void finish(Follower follower) {
+    void finish(TraceValidator traceValidator) {
       if (!hasEnded()) {
-        judge(follower::finish);
+        judge(traceValidator::finish);
       }
     }
 
     private void judge(Runnable step) {
       try {
         step.run();
-      } catch (Unexplained unexplained) {
-        violation = unexplained;
-      } catch (Lost cause) {
-        lost = cause;
+      } catch (ConformanceViolation conformanceViolation) {
+        violation = conformanceViolation;
+      } catch (ValidationInconclusive cause) {
+        validationInconclusive = cause;
       }
     }
   }
 
   /** A finding for each follower, and one for each different gap. */
-  public List<Finding> check(List<Subject> subjects) {
-    List<CompletableFuture<List<Finding>>> running =
+  public List<ConformanceResult> check(List<RecordingPartition> subjects) {
+    List<CompletableFuture<List<ConformanceResult>>> running =
         subjects.stream()
             .map(it -> CompletableFuture.supplyAsync(() -> check(it), Thread.ofPlatform()::start))
             .toList();
@@ -77,71 +77,84 @@ public record Conformance(Path scratch, Path excerpts) {
   }
 
   /** A violation stands even if there is a gap, since it came before the gap. */
-  public static Verdict verdictOf(List<Finding> findings) {
-    List<Verdict> all = findings.stream().map(Finding::verdict).toList();
+  public static Verdict verdictOf(List<ConformanceResult> findings) {
+    List<Verdict> all = findings.stream().map(ConformanceResult::verdict).toList();
     return all.contains(Verdict.FAIL)
         ? Verdict.FAIL
         : all.isEmpty() || all.contains(Verdict.INCONCLUSIVE) ? Verdict.INCONCLUSIVE : Verdict.PASS;
   }
 
-  private List<Finding> check(Subject subject) {
-    var followers = new LinkedHashMap<Follower, Progress>();
-    Optional<Lost> gap =
+  private List<ConformanceResult> check(RecordingPartition recordingPartition) {
+    var followers = new LinkedHashMap<TraceValidator, Progress>();
+    Optional<ValidationInconclusive> gap =
         pass(
-            subject,
-            (follower, entry) -> {
-              followers.computeIfAbsent(follower, _ -> new Progress()).follow(follower, entry);
+            recordingPartition,
+            (traceValidator, recordedStep) -> {
+              followers
+                  .computeIfAbsent(traceValidator, _ -> new Progress())
+                  .follow(traceValidator, recordedStep);
               return true;
             },
-            () -> followers.forEach((follower, progress) -> progress.finish(follower)));
+            () -> followers.forEach((traceValidator, progress) -> progress.finish(traceValidator)));
     var violatedAt = new HashMap<String, Long>();
     followers.forEach(
-        (follower, progress) -> {
+        (traceValidator, progress) -> {
           if (progress.violation != null) {
-            violatedAt.put(follower.name(), progress.entries - follower.waiting());
+            violatedAt.put(traceValidator.name(), progress.entries - traceValidator.waiting());
           }
         });
-    Map<String, Path> files = violatedAt.isEmpty() ? Map.of() : cutExcerpts(subject, violatedAt);
+    Map<String, Path> files =
+        violatedAt.isEmpty() ? Map.of() : cutExcerpts(recordingPartition, violatedAt);
 
-    var findings = new ArrayList<Finding>();
+    var findings = new ArrayList<ConformanceResult>();
     followers.forEach((it, progress) -> findings.add(finding(it, progress, files.get(it.name()))));
-    gap.map(it -> new Finding(GAP, Verdict.INCONCLUSIVE, 0, it.getMessage(), Optional.empty()))
+    gap.map(
+            it ->
+                new ConformanceResult(
+                    GAP, Verdict.INCONCLUSIVE, 0, it.getMessage(), Optional.empty()))
         .ifPresent(findings::add);
     return findings;
   }
 
-  private static Finding finding(Follower follower, Progress progress, Path excerpt) {
+  private static ConformanceResult finding(
+      TraceValidator traceValidator, Progress progress, Path excerpt) {
     Verdict verdict = Verdict.PASS;
     String detail = "";
     if (progress.violation != null) {
       verdict = Verdict.FAIL;
       detail = progress.violation.entry() + "\n" + progress.violation.getMessage();
-    } else if (progress.lost != null) {
+    } else if (progress.validationInconclusive != null) {
       verdict = Verdict.INCONCLUSIVE;
-      detail = progress.lost.getMessage();
+      detail = progress.validationInconclusive.getMessage();
     }
-    return new Finding(
-        follower.name(), verdict, follower.explained(), detail, Optional.ofNullable(excerpt));
+    return new ConformanceResult(
+        traceValidator.name(),
+        verdict,
+        traceValidator.explained(),
+        detail,
+        Optional.ofNullable(excerpt));
   }
 
   /** Reads up to the violations again, now that it is known where their excerpts have to begin. */
-  private Map<String, Path> cutExcerpts(Subject subject, Map<String, Long> violatedAt) {
+  private Map<String, Path> cutExcerpts(
+      RecordingPartition recordingPartition, Map<String, Long> violatedAt) {
     var progress = new HashMap<String, Progress>();
     violatedAt.keySet().forEach(name -> progress.put(name, new Progress()));
-    var cut = new HashMap<String, Excerpt>();
-    var followers = new HashSet<Follower>();
+    var cut = new HashMap<String, ViolationExcerpt>();
+    var followers = new HashSet<TraceValidator>();
     pass(
-        subject,
-        (follower, entry) -> {
-          Progress its = progress.get(follower.name());
+        recordingPartition,
+        (traceValidator, recordedStep) -> {
+          Progress its = progress.get(traceValidator.name());
           if (its == null || its.hasEnded()) {
             return true;
           }
-          if (its.entries >= violatedAt.get(follower.name()) - EXCERPT_ENTRIES) {
-            cut.computeIfAbsent(follower.name(), _ -> new Excerpt(follower)).add(entry);
+          if (its.entries >= violatedAt.get(traceValidator.name()) - EXCERPT_ENTRIES) {
+            cut.computeIfAbsent(traceValidator.name(), _ -> new ViolationExcerpt(traceValidator))
+                .add(recordedStep);
           }
-          followers.add(follower);
-          its.follow(follower, entry);
+          followers.add(traceValidator);
+          its.follow(traceValidator, recordedStep);
           return !progress.values().stream().allMatch(Progress::hasEnded);
         },
         () -> followers.forEach(it -> progress.get(it.name()).finish(it)));
@@ -158,21 +171,23 @@ public record Conformance(Path scratch, Path excerpts) {
   }
 
   /** Returns the gap that ended it, if one did. The shelves are still there {@code atTheEnd}. */
-  private Optional<Lost> pass(
-      Subject subject, BiPredicate<Follower, Entry> sink, Runnable atTheEnd) {
+  private Optional<ValidationInconclusive> pass(
+      RecordingPartition recordingPartition,
+      BiPredicate<TraceValidator, RecordedStep> sink,
+      Runnable atTheEnd) {
     try {
       Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "shelves");
-      try (var attic = new Attic(folder, TURN_BYTES)) {
-        Optional<Lost> gap = Optional.empty();
+      try (var spillStore = new SpillStore(folder, TURN_BYTES)) {
+        Optional<ValidationInconclusive> gap = Optional.empty();
         try {
-          subject.feed(
-              attic,
-              (follower, entry) -> {
-                attic.tidy(entry.bytes());
-                return sink.test(follower, entry);
+          recordingPartition.feed(
+              spillStore,
+              (traceValidator, recordedStep) -> {
+                spillStore.tidy(recordedStep.bytes());
+                return sink.test(traceValidator, recordedStep);
               });
-        } catch (Lost lost) {
-          gap = Optional.of(lost);
+        } catch (ValidationInconclusive validationInconclusive) {
+          gap = Optional.of(validationInconclusive);
         }
         atTheEnd.run();
         return gap;

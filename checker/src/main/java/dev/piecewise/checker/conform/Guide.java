@@ -11,7 +11,7 @@ package dev.piecewise.checker.conform;
  */
 public interface Guide<M> {
   /** Sees each entry as it comes, which may be before earlier ones have been followed. */
-  default void foresee(Entry entry) {}
+  default void foresee(RecordedStep recordedStep) {}
 
   /**
    * Learns that nothing more will come. A guide that looks ahead should now be ready for every
@@ -20,13 +20,13 @@ public interface Guide<M> {
   default void foreseeEnd() {}
 
   /** Whether enough of the future has been seen to follow this entry. */
-  default boolean isReadyFor(Entry entry) {
+  default boolean isReadyFor(RecordedStep recordedStep) {
     return true;
   }
 
   /** Takes any hidden steps, and then the one that sends this entry's message. */
-  void explain(Entry sent, Steering<M> steering);
+  void explain(RecordedStep sent, ModelControl<M> modelControl);
 
   /** Sees each entry once it has been followed, and may take hidden steps. */
-  default void notice(Entry entry, Steering<M> steering) {}
+  default void notice(RecordedStep recordedStep, ModelControl<M> modelControl) {}
 }

@@ -100,8 +100,8 @@ final class ScratchTable implements AutoCloseable {
     }
   }
 
-  private static Lost failed(RocksDBException failure) {
-    return new Lost("the scratch folder cannot be used: " + failure.getMessage());
+  private static ValidationInconclusive failed(RocksDBException failure) {
+    return new ValidationInconclusive("the scratch folder cannot be used: " + failure.getMessage());
   }
 
   @Override

@@ -10,9 +10,9 @@ import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.step.Coverage;
-import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.step.Worker;
+import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.trace.Trace;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,16 +21,16 @@ import java.util.function.Supplier;
 
 /** One run of a library on fresh objects. It can only go forward. */
 final class Execution implements Run {
-  final List<Taken> steps = new ArrayList<>();
+  final List<ExecutionStep> steps = new ArrayList<>();
 
-  private final Subject subject;
+  private final LibraryCheck libraryCheck;
   private final Check check;
   private final Coverage coverage;
   private final boolean written;
   private final Thread thread = Thread.currentThread();
-  private final List<Site> sites = new ArrayList<>();
+  private final List<SimulatedNode> sites = new ArrayList<>();
   private final int[] spent = new int[Limit.values().length];
-  private Overflows.Bare bare;
+  private OutOfMemoryTriage.Bare bare;
   private int moves;
   private volatile Violation violation;
 
@@ -48,13 +48,13 @@ final class Execution implements Run {
    *
    * @param written whether steps are put into words, which takes longer than taking them
    */
-  Execution(Subject subject, boolean written) {
-    this.subject = subject;
+  Execution(LibraryCheck libraryCheck, boolean written) {
+    this.libraryCheck = libraryCheck;
     this.written = written;
-    check = subject.check;
-    coverage = subject.coverage;
-    for (int node = 0; node < subject.library.nodes(); node++) {
-      sites.add(new Site(this, node));
+    check = libraryCheck.check;
+    coverage = libraryCheck.coverage;
+    for (int node = 0; node < libraryCheck.library.nodes(); node++) {
+      sites.add(new SimulatedNode(this, node));
     }
   }
 
@@ -64,29 +64,29 @@ final class Execution implements Run {
   }
 
   /** Empty if the run is over. */
-  List<Move> possible() {
-    var possible = new ArrayList<Move>();
+  List<LibraryAction> possible() {
+    var possible = new ArrayList<LibraryAction>();
     for (int node = 0; node < sites.size(); node++) {
       addPossible(node, possible);
     }
     return possible;
   }
 
-  List<Move> possibleAt(int node) {
-    var possible = new ArrayList<Move>();
+  List<LibraryAction> possibleAt(int node) {
+    var possible = new ArrayList<LibraryAction>();
     addPossible(node, possible);
     return possible;
   }
 
-  private void addPossible(int node, List<Move> possible) {
+  private void addPossible(int node, List<LibraryAction> possible) {
     // Nodes boot in order: until one has taken a message, no other order could be told from this.
     if (violation == null && (steps.size() >= sites.size() || steps.size() == node)) {
       try {
         if (steps.isEmpty() || isWithinConstraints()) {
           sites.get(node).addPossible(possible);
         }
-      } catch (Found found) {
-        fail(found.violation);
+      } catch (ViolationFound violationFound) {
+        fail(violationFound.violation);
       }
     }
   }
@@ -101,65 +101,68 @@ final class Execution implements Run {
     return true;
   }
 
-  Move urgentAt(int node) {
+  LibraryAction urgentAt(int node) {
     return sites.get(node).urgent();
   }
 
-  String textOf(Move move) {
-    return move.text(driver);
+  String textOf(LibraryAction libraryAction) {
+    return libraryAction.text(driver);
   }
 
   /** What a trace calls a possible move. Different messages may print alike. */
-  String nameOf(Move move) {
+  String nameOf(LibraryAction libraryAction) {
     int rank = 0;
-    if (move.isMessage()) {
-      Move delivery = move.kind == Move.Kind.COPY ? move.twin : move;
-      List<Move> inbox = sites.get(move.node).inbox;
-      for (Move other : inbox.subList(0, inbox.indexOf(delivery))) {
-        rank += other.from == move.from && textOf(other).equals(textOf(delivery)) ? 1 : 0;
+    if (libraryAction.isMessage()) {
+      LibraryAction delivery =
+          libraryAction.kind == LibraryAction.Kind.COPY ? libraryAction.twin : libraryAction;
+      List<LibraryAction> inbox = sites.get(libraryAction.node).inbox;
+      for (LibraryAction other : inbox.subList(0, inbox.indexOf(delivery))) {
+        rank += other.from == libraryAction.from && textOf(other).equals(textOf(delivery)) ? 1 : 0;
       }
     }
-    return rank > 0 ? textOf(move) + " (namesake " + rank + ")" : textOf(move);
+    return rank > 0 ? textOf(libraryAction) + " (namesake " + rank + ")" : textOf(libraryAction);
   }
 
   /** Takes a possible move, with the choices that it made before as far as they fit. */
-  void take(Move move, List<Integer> earlier) {
+  void take(LibraryAction libraryAction, List<Integer> earlier) {
     take(
-        move,
+        libraryAction,
         bound ->
             choices.size() < earlier.size() ? Math.min(earlier.get(choices.size()), bound - 1) : 0);
   }
 
-  void take(Move move, IntUnaryOperator choose) {
-    String name = written ? nameOf(move) : null;
+  void take(LibraryAction libraryAction, IntUnaryOperator choose) {
+    String name = written ? nameOf(libraryAction) : null;
     chooser = choose;
     choices = new ArrayList<>();
     effects = new ArrayList<>();
-    steps.add(new Taken(move, choices, null));
-    bare = new Overflows.Bare(bare, move.node, move.number, choices);
-    Worker.enter(subject.watch(this));
+    steps.add(new ExecutionStep(libraryAction, choices, null));
+    bare = new OutOfMemoryTriage.Bare(bare, libraryAction.node, libraryAction.number, choices);
+    SearchWorker.enter(libraryCheck.watch(this));
     try {
       if (driver == null) {
-        driver = subject.library.driver().apply(this);
-        subject.onDriver.accept(driver);
+        driver = libraryCheck.library.driver().apply(this);
+        libraryCheck.onDriver.accept(driver);
         view = new DriverView(driver, this);
       }
-      sites.get(move.node).take(move, driver);
+      sites.get(libraryAction.node).take(libraryAction, driver);
       judge();
     } catch (CompositionError notTheLibrarys) {
       throw notTheLibrarys;
     } catch (OutOfMemoryError full) {
-      subject.overflows.note(bare);
+      libraryCheck.outOfMemoryTriage.note(bare);
       throw full;
     } catch (RuntimeException | Error thrown) {
-      fail(Found.thrown(thrown, subject.library.name(), subject.library.name()).violation);
+      fail(
+          ViolationFound.thrown(thrown, libraryCheck.library.name(), libraryCheck.library.name())
+              .violation);
     } finally {
-      Worker.enter(null);
+      SearchWorker.enter(null);
       chooser = null;
     }
     if (written) {
       var entry = new Trace.Entry(name, choices, Step.WHOLE, effects);
-      steps.set(steps.size() - 1, new Taken(move, choices, entry));
+      steps.set(steps.size() - 1, new ExecutionStep(libraryAction, choices, entry));
     }
   }
 
@@ -174,13 +177,13 @@ final class Execution implements Run {
     }
   }
 
-  Move newMove(Move.Kind kind, int node, int from, Object what) {
-    return new Move(moves++, kind, node, from, what);
+  LibraryAction newMove(LibraryAction.Kind kind, int node, int from, Object what) {
+    return new LibraryAction(moves++, kind, node, from, what);
   }
 
   void send(int from, int to, Object message) {
-    Move delivery = newMove(Move.Kind.DELIVERY, to, from, message);
-    delivery.twin = newMove(Move.Kind.COPY, to, from, message);
+    LibraryAction delivery = newMove(LibraryAction.Kind.DELIVERY, to, from, message);
+    delivery.twin = newMove(LibraryAction.Kind.COPY, to, from, message);
     delivery.twin.twin = delivery;
     sites.get(to).post(delivery);
     note(() -> "send to node " + to + ": " + driver.describe(message));
@@ -212,7 +215,7 @@ final class Execution implements Run {
   }
 
   int inFlight() {
-    return sites.stream().mapToInt(site -> site.inbox.size()).sum();
+    return sites.stream().mapToInt(simulatedNode -> simulatedNode.inbox.size()).sum();
   }
 
   boolean isOnItsThread() {
@@ -228,7 +231,7 @@ final class Execution implements Run {
 
   @Override
   public void fail(Kind kind, String promise, String detail) {
-    fail(new Violation(kind, promise, subject.library.name(), detail));
+    fail(new Violation(kind, promise, libraryCheck.library.name(), detail));
   }
 
   void fail(Violation found) {

@@ -6,7 +6,7 @@ import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.plan.Argument;
+import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
@@ -54,7 +54,8 @@ public final class CheckTests {
     plan.checks().forEach(check -> running.putIfAbsent(check.name(), check));
     // This takes seconds, but it calls factories, which may never return.
     Assertions.assertTimeoutPreemptively(
-        Duration.ofMinutes(5), () -> new Argument(plan).verifyFor(List.copyOf(running.values())));
+        Duration.ofMinutes(5),
+        () -> new AssumeGuaranteeRules(plan).verifyFor(List.copyOf(running.values())));
   }
 
   public static Result assertPasses(Check check, Options options) {

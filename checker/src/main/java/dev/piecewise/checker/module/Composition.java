@@ -12,12 +12,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** What a {@link Piece} is made of, with the side conditions that the declarations alone decide. */
-public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Watch> watches) {
+public record Composition(
+    List<PrimitivePiece> parts, List<HidingScope.Hiding> hidings, List<Watch> watches) {
   /** A monitor, and the piece that it was attached to. */
-  public record Watch(String name, Supplier<? extends Monitor> factory, Scope scope) {}
+  public record Watch(String name, Supplier<? extends Monitor> factory, HidingScope scope) {}
 
-  public Scope scope() {
-    return new Scope(0, parts.size(), hidings);
+  public HidingScope scope() {
+    return new HidingScope(0, parts.size(), hidings);
   }
 
   public String name() {
@@ -25,12 +26,12 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
   }
 
   /** The names of the real parts in a scope, or of its models if it has no real part. */
-  public String name(Scope scope) {
-    List<Part> inside = parts.subList(scope.from(), scope.to());
-    boolean onlyModels = inside.stream().allMatch(Part::model);
+  public String name(HidingScope hidingScope) {
+    List<PrimitivePiece> inside = parts.subList(hidingScope.from(), hidingScope.to());
+    boolean onlyModels = inside.stream().allMatch(PrimitivePiece::model);
     return inside.stream()
-        .filter(part -> onlyModels || !part.model())
-        .map(Part::name)
+        .filter(primitivePiece -> onlyModels || !primitivePiece.model())
+        .map(PrimitivePiece::name)
         .distinct()
         .collect(Collectors.joining(" + "));
   }
@@ -51,9 +52,9 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
     parts.forEach(mine -> other.parts.forEach(theirs -> requireOneOwner(mine, theirs)));
     int by = parts.size();
     return new Composition(
-        Lists.concat(parts, other.parts),
-        Lists.concat(hidings, other.scope().shifted(by).hidings()),
-        Lists.concat(
+        ImmutableLists.concat(parts, other.parts),
+        ImmutableLists.concat(hidings, other.scope().shifted(by).hidings()),
+        ImmutableLists.concat(
             watches,
             other.watches.stream()
                 .map(each -> new Watch(each.name, each.factory, each.scope.shifted(by)))
@@ -62,7 +63,7 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
 
   private void requireKeepsOut(Composition other) {
     Set<Interface<?>> theirs = other.exported();
-    for (Scope.Hiding hiding : hidings) {
+    for (HidingScope.Hiding hiding : hidings) {
       if (theirs.contains(hiding.face())) {
         throw new CompositionError(
             "Interface %s is private to %s, but %s binds it in public. Hide it there too, or rename"
@@ -72,7 +73,7 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
     }
   }
 
-  private static void requireOneOwner(Part mine, Part theirs) {
+  private static void requireOneOwner(PrimitivePiece mine, PrimitivePiece theirs) {
     for (Interface<?> face : mine.faces().toList()) {
       if (theirs
           .faces()
@@ -90,7 +91,7 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
     }
   }
 
-  private static boolean areSiblings(Part mine, Part theirs) {
+  private static boolean areSiblings(PrimitivePiece mine, PrimitivePiece theirs) {
     return mine.addresses().findAny().isPresent()
         && theirs.addresses().findAny().isPresent()
         && mine.addresses().noneMatch(theirs::claims);
@@ -105,7 +106,7 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
                 + " with the piece that binds it first.",
             face, name());
       }
-      all.add(new Scope.Hiding(face, 0, parts.size()));
+      all.add(new HidingScope.Hiding(face, 0, parts.size()));
     }
     var hidden = new Composition(parts, List.copyOf(all), watches);
     faces.forEach(hidden::requireNotCarried);
@@ -138,13 +139,15 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
           from, to, to, from.messages().getSimpleName());
     }
     if (parts.stream()
-        .anyMatch(part -> part.binding(to) != null || part.links().containsValue(to))) {
+        .anyMatch(
+            primitivePiece ->
+                primitivePiece.binding(to) != null || primitivePiece.links().containsValue(to))) {
       throw new CompositionError(
           "Cannot rename interface %s to %s, which %s uses already. Pick a new name.",
           from, to, name());
     }
     return new Composition(
-        parts.stream().map(part -> part.renamed(from, to)).toList(),
+        parts.stream().map(primitivePiece -> primitivePiece.renamed(from, to)).toList(),
         scope().renamed(from, to).hidings(),
         watches.stream()
             .map(each -> new Watch(each.name, each.factory, each.scope.renamed(from, to)))
@@ -153,7 +156,7 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
 
   /** Puts a piece in the place of a run of parts. What hid or watched those does so to it. */
   public Composition replacing(int from, int to, Composition other) {
-    Scope inner = other.scope().shifted(from);
+    HidingScope inner = other.scope().shifted(from);
     var all = new ArrayList<Watch>();
     for (Watch each : watches) {
       if (!each.scope.isInside(from, to)) {
@@ -163,8 +166,9 @@ public record Composition(List<Part> parts, List<Scope.Hiding> hidings, List<Wat
     other.watches.forEach(
         each -> all.add(new Watch(each.name, each.factory, each.scope.shifted(from))));
     return new Composition(
-        Lists.concat(
-            Lists.concat(parts.subList(0, from), other.parts), parts.subList(to, parts.size())),
+        ImmutableLists.concat(
+            ImmutableLists.concat(parts.subList(0, from), other.parts),
+            parts.subList(to, parts.size())),
         scope().replacing(to, inner).hidings(),
         List.copyOf(all));
   }

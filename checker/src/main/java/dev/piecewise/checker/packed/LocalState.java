@@ -2,16 +2,16 @@ package dev.piecewise.checker.packed;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.step.Audit;
+import dev.piecewise.checker.step.AddressOwner;
 import dev.piecewise.checker.step.Choices;
+import dev.piecewise.checker.step.ClosedSystem;
+import dev.piecewise.checker.step.DeterminismCheck;
 import dev.piecewise.checker.step.Emission;
-import dev.piecewise.checker.step.Found;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Local;
-import dev.piecewise.checker.step.Route;
-import dev.piecewise.checker.step.Sighting;
-import dev.piecewise.checker.step.Wiring;
-import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.checker.step.MachineState;
+import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.value.ObjectSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,15 +20,15 @@ import java.util.function.Consumer;
 final class LocalState {
   /** A step that needs no message. */
   static final class Own {
-    final Input input;
-    final Input.Calm calm;
+    final StepInput stepInput;
+    final StepInput.Calm calm;
     final Bounds.Limit cost;
-    private volatile Outcome[] outcomes;
+    private volatile HandlerOutcome[] outcomes;
 
-    private Own(Input input) {
-      this.input = input;
-      calm = input.calm();
-      cost = input.cost();
+    private Own(StepInput stepInput) {
+      this.stepInput = stepInput;
+      calm = stepInput.calm();
+      cost = stepInput.cost();
     }
   }
 
@@ -36,29 +36,34 @@ final class LocalState {
   record Remains(List<Integer> choices, LocalState state) {}
 
   final int number;
-  final Route home;
+  final AddressOwner home;
   final boolean awaitsStart;
-  private final Catalog catalog;
-  private final Frozen frozen;
-  private final Memo<Outcome[]> deliveries = new Memo<>();
+  private final InternTables internTables;
+  private final ObjectSnapshot objectSnapshot;
+  private final Memo<HandlerOutcome[]> deliveries = new Memo<>();
   private final Memo<List<Remains>> crashes = new Memo<>();
   private volatile Own[] own;
-  private volatile Local specimen;
+  private volatile MachineState specimen;
   private volatile LocalState created;
   private volatile LocalState withoutBackup;
 
-  LocalState(Catalog catalog, Route home, int number, Frozen frozen, boolean awaitsStart) {
-    this.catalog = catalog;
+  LocalState(
+      InternTables internTables,
+      AddressOwner home,
+      int number,
+      ObjectSnapshot objectSnapshot,
+      boolean awaitsStart) {
+    this.internTables = internTables;
     this.home = home;
     this.number = number;
-    this.frozen = frozen;
+    this.objectSnapshot = objectSnapshot;
     this.awaitsStart = awaitsStart;
   }
 
   /** A copy that predicates may read. */
-  Local specimen() {
+  MachineState specimen() {
     if (specimen == null) {
-      specimen = (Local) frozen.thaw();
+      specimen = (MachineState) objectSnapshot.thaw();
     }
     return specimen;
   }
@@ -66,81 +71,96 @@ final class LocalState {
   Own[] own() {
     if (own == null) {
       own =
-          ((Local) frozen.thaw())
-              .ownInputs(catalog.wiring, home).stream().map(Own::new).toArray(Own[]::new);
+          ((MachineState) objectSnapshot.thaw())
+              .ownInputs(internTables.closedSystem, home).stream()
+                  .map(Own::new)
+                  .toArray(Own[]::new);
     }
     return own;
   }
 
-  Outcome[] on(Own step) {
+  HandlerOutcome[] on(Own step) {
     if (step.outcomes == null) {
-      step.outcomes = run(step.input, null);
+      step.outcomes = run(step.stepInput, null);
     }
     return step.outcomes;
   }
 
-  Outcome[] on(Letter letter) {
-    Outcome[] known = deliveries.get(letter.number());
+  HandlerOutcome[] on(InternedMessage internedMessage) {
+    HandlerOutcome[] known = deliveries.get(internedMessage.number());
     return known != null
         ? known
         : deliveries.put(
-            letter.number(),
-            run(letter.delivery(), catalog.wiring.sightingOf(letter.target(), letter.envelope())));
+            internedMessage.number(),
+            run(
+                internedMessage.delivery(),
+                internTables.closedSystem.sightingOf(
+                    internedMessage.target(), internedMessage.envelope())));
   }
 
-  private Outcome[] run(Input input, Sighting delivery) {
-    var outcomes = new ArrayList<Outcome>();
+  private HandlerOutcome[] run(StepInput stepInput, ObservedEvent delivery) {
+    var outcomes = new ArrayList<HandlerOutcome>();
     for (Choices choices = Choices.following(List.of());
         choices != null;
         choices = choices.next()) {
       try {
         outcomes.add(
             outcome(
-                Audit.run(catalog.wiring, home, frozen, input, choices), choices.made(), delivery));
-      } catch (Found failure) {
-        outcomes.add(Outcome.failed(choices.made(), failure));
+                DeterminismCheck.run(
+                    internTables.closedSystem, home, objectSnapshot, stepInput, choices),
+                choices.made(),
+                delivery));
+      } catch (ViolationFound failure) {
+        outcomes.add(HandlerOutcome.failed(choices.made(), failure));
         break;
       }
     }
-    return outcomes.toArray(Outcome[]::new);
+    return outcomes.toArray(HandlerOutcome[]::new);
   }
 
-  private Outcome outcome(Audit audit, List<Integer> choices, Sighting delivery) {
-    Wiring wiring = catalog.wiring;
-    catalog.coverage.marked(audit.reaction().marks);
-    List<Emission> emissions = audit.reaction().emissions;
+  private HandlerOutcome outcome(
+      DeterminismCheck determinismCheck, List<Integer> choices, ObservedEvent delivery) {
+    ClosedSystem closedSystem = internTables.closedSystem;
+    internTables.coverage.marked(determinismCheck.reaction().marks);
+    List<Emission> emissions = determinismCheck.reaction().emissions;
     boolean oneNode = emissions.stream().map(Emission::node).distinct().count() == 1;
-    boolean lossy = wiring.check.faults().network() == Faults.Network.LOSSY;
-    var effects = new Outcome.Effect[emissions.size()];
+    boolean lossy = closedSystem.check.faults().network() == Faults.Network.LOSSY;
+    var effects = new HandlerOutcome.Effect[emissions.size()];
     var seen = new Observation[effects.length + 1];
-    seen[0] = catalog.then(catalog.nothingSeen, delivery);
+    seen[0] = internTables.then(internTables.nothingSeen, delivery);
     for (int at = 0; at < effects.length; at++) {
       Emission emission = emissions.get(at);
-      Sighting sighting = wiring.sightingOf(emission);
-      Letter letter =
+      ObservedEvent observedEvent = closedSystem.sightingOf(emission);
+      InternedMessage internedMessage =
           emission.envelope() == null
               ? null
-              : catalog.letter(emission.target(), emission.envelope());
+              : internTables.letter(emission.target(), emission.envelope());
       boolean leaves =
-          wiring.explaining
-              && (letter == null ? !wiring.isSubject(emission.target().part()) : sighting != null);
+          closedSystem.explaining
+              && (internedMessage == null
+                  ? !closedSystem.isSubject(emission.target().part())
+                  : observedEvent != null);
       boolean worthCutting =
-          sighting != null || !oneNode || (letter != null && letter.remote() && !lossy);
+          observedEvent != null
+              || !oneNode
+              || (internedMessage != null && internedMessage.remote() && !lossy);
       effects[at] =
-          new Outcome.Effect(emission.target(), letter, emission.node(), leaves, worthCutting);
-      if (letter == null) {
-        catalog.anyCreation = true;
+          new HandlerOutcome.Effect(
+              emission.target(), internedMessage, emission.node(), leaves, worthCutting);
+      if (internedMessage == null) {
+        internTables.anyCreation = true;
       }
-      seen[at + 1] = catalog.then(seen[at], sighting);
+      seen[at + 1] = internTables.then(seen[at], observedEvent);
     }
-    LocalState after = catalog.localState(home, audit.after(), audit.frozen());
-    return new Outcome(
+    LocalState after =
+        internTables.localState(home, determinismCheck.after(), determinismCheck.frozen());
+    return new HandlerOutcome(
         choices,
         after,
         effects,
         seen,
         after == this && effects.length == 0 && delivery == null,
-        Commuting.Footprint.of(home.slot, effects, seen[effects.length]),
+        SleepSetReduction.Footprint.of(home.slot, effects, seen[effects.length]),
         null);
   }
 
@@ -154,8 +174,12 @@ final class LocalState {
       Choices choices = next;
       LocalState state =
           changed(
-              local ->
-                  local.crash(catalog.wiring, home, catalog.wiring.crashes.get(index), choices));
+              machineState ->
+                  machineState.crash(
+                      internTables.closedSystem,
+                      home,
+                      internTables.closedSystem.crashes.get(index),
+                      choices));
       all.add(new Remains(choices.made(), state));
     }
     return crashes.put(index, List.copyOf(all));
@@ -163,21 +187,21 @@ final class LocalState {
 
   LocalState created() {
     if (created == null) {
-      created = changed(local -> local.create(catalog.wiring, home));
+      created = changed(machineState -> machineState.create(internTables.closedSystem, home));
     }
     return created;
   }
 
   LocalState withoutBackup() {
     if (withoutBackup == null) {
-      withoutBackup = changed(Local::dropBackup);
+      withoutBackup = changed(MachineState::dropBackup);
     }
     return withoutBackup;
   }
 
-  private LocalState changed(Consumer<Local> change) {
-    var local = (Local) frozen.thaw();
-    change.accept(local);
-    return catalog.localState(home, local);
+  private LocalState changed(Consumer<MachineState> change) {
+    var machineState = (MachineState) objectSnapshot.thaw();
+    change.accept(machineState);
+    return internTables.localState(home, machineState);
   }
 }

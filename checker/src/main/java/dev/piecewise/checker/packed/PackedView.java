@@ -3,32 +3,33 @@ package dev.piecewise.checker.packed;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.step.Local;
+import dev.piecewise.checker.step.AddressOwner;
+import dev.piecewise.checker.step.MachineState;
 import dev.piecewise.checker.step.Monitors;
-import dev.piecewise.checker.step.Route;
 import dev.piecewise.checker.step.StateView;
 import java.util.Arrays;
 
-/** Shows a {@link State} to predicates. */
+/** Shows a {@link PackedState} to predicates. */
 public final class PackedView extends StateView {
-  private final Catalog catalog;
-  private final Rules rules;
-  private final Budget budget;
-  private State state;
+  private final InternTables internTables;
+  private final SuccessorRules successorRules;
+  private final BoundCounters boundCounters;
+  private PackedState packedState;
   private boolean misled;
 
   /** The last state seen in each slot. Neighbouring states mostly agree. */
   private LocalState[] recent = new LocalState[16];
 
-  PackedView(Catalog catalog, Rules rules, Budget budget) {
-    super(catalog.wiring);
-    this.catalog = catalog;
-    this.rules = rules;
-    this.budget = budget;
+  PackedView(
+      InternTables internTables, SuccessorRules successorRules, BoundCounters boundCounters) {
+    super(internTables.closedSystem);
+    this.internTables = internTables;
+    this.successorRules = successorRules;
+    this.boundCounters = boundCounters;
   }
 
-  PackedView of(State shown) {
-    state = shown;
+  PackedView of(PackedState shown) {
+    packedState = shown;
     misled = false;
     return this;
   }
@@ -39,13 +40,13 @@ public final class PackedView extends StateView {
   }
 
   LocalState localState(int slot) {
-    int number = state.slot(slot);
+    int number = packedState.slot(slot);
     if (slot >= recent.length) {
       recent = Arrays.copyOf(recent, 2 * slot);
     }
     LocalState local = recent[slot];
     if (local == null || local.number != number) {
-      local = catalog.localState(slot, number);
+      local = internTables.localState(slot, number);
       recent[slot] = local;
     }
     return local;
@@ -53,39 +54,39 @@ public final class PackedView extends StateView {
 
   @Override
   protected int localCount() {
-    return state.slotCount;
+    return packedState.slotCount;
   }
 
   @Override
-  protected Local localAt(int slot) {
+  protected MachineState localAt(int slot) {
     return localState(slot).specimen();
   }
 
   @Override
-  protected Local localOf(Route home) {
+  protected MachineState localOf(AddressOwner home) {
     return localAt(home.slot);
   }
 
   @Override
   protected Monitors monitors() {
-    return catalog.observers(state.observers).specimen();
+    return internTables.observers(packedState.observers).specimen();
   }
 
   @Override
   public int inFlight() {
-    misled = rules.network() == Faults.Network.LOSSY && !rules.losesFreely();
-    return state.letterCount;
+    misled = successorRules.network() == Faults.Network.LOSSY && !successorRules.losesFreely();
+    return packedState.letterCount;
   }
 
   @Override
   public int crashes() {
-    boolean counted = !rules.calm() && budget.unit(Bounds.Limit.CRASHES) != 0;
-    if (!counted && !wiring.crashes.isEmpty()) {
+    boolean counted = !successorRules.calm() && boundCounters.unit(Bounds.Limit.CRASHES) != 0;
+    if (!counted && !closedSystem.crashes.isEmpty()) {
       throw new CompositionError(
           "A predicate of the check %s asks for crashes(), which are not counted for finishes(...)"
               + " or without a bound. Count them in a monitor.",
-          wiring.check.name());
+          closedSystem.check.name());
     }
-    return budget.used(state.spent, Bounds.Limit.CRASHES);
+    return boundCounters.used(packedState.spent, Bounds.Limit.CRASHES);
   }
 }

@@ -1,9 +1,9 @@
 package dev.piecewise.checker.packed;
 
 import dev.piecewise.checker.Options;
-import dev.piecewise.checker.step.Allowance;
-import dev.piecewise.checker.step.Crew;
-import dev.piecewise.checker.step.GaveUp;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.WorkerPool;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -42,13 +42,13 @@ public final class StateSet {
   volatile long[] table;
   volatile byte[][] bytesByBlock = new byte[64][];
 
-  private final List<Block> blocks = new ArrayList<>();
-  private final Crew crew;
+  private final List<StateBlock> blocks = new ArrayList<>();
+  private final WorkerPool workerPool;
   private final Options options;
   private volatile long blockBytes;
 
-  public StateSet(Crew crew, Options options) {
-    this.crew = crew;
+  public StateSet(WorkerPool workerPool, Options options) {
+    this.workerPool = workerPool;
     this.options = options;
     // Each thread may add a whole batch after the table is found to be full.
     table = new long[8 * StateWriter.BATCH * options.threads()];
@@ -62,36 +62,36 @@ public final class StateSet {
     return blockBytes + (long) Long.BYTES * table.length;
   }
 
-  synchronized Block newBlock(int leastBytes) {
+  synchronized StateBlock newBlock(int leastBytes) {
     // Hashing reads whole words, so it may look a little past the last state.
     int capacity = Math.max(BLOCK_BYTES, leastBytes) + Long.BYTES;
     requireRoom(capacity);
-    var block = new Block(blocks.size() + 1, capacity);
-    blocks.add(block);
+    var stateBlock = new StateBlock(blocks.size() + 1, capacity);
+    blocks.add(stateBlock);
     blockBytes += capacity + BLOCK_OVERHEAD_BYTES;
-    publish(block);
-    return block;
+    publish(stateBlock);
+    return stateBlock;
   }
 
   /** Gives back the unused end of a block that is finished. */
-  synchronized void trim(Block block) {
-    blockBytes -= block.bytes.length - block.used - Long.BYTES;
-    block.bytes = Arrays.copyOf(block.bytes, block.used + Long.BYTES);
-    publish(block);
+  synchronized void trim(StateBlock stateBlock) {
+    blockBytes -= stateBlock.bytes.length - stateBlock.used - Long.BYTES;
+    stateBlock.bytes = Arrays.copyOf(stateBlock.bytes, stateBlock.used + Long.BYTES);
+    publish(stateBlock);
   }
 
-  private void publish(Block block) {
+  private void publish(StateBlock stateBlock) {
     byte[][] all =
-        block.number < bytesByBlock.length
+        stateBlock.number < bytesByBlock.length
             ? bytesByBlock
-            : Arrays.copyOf(bytesByBlock, 2 * block.number);
-    all[block.number] = block.bytes;
+            : Arrays.copyOf(bytesByBlock, 2 * stateBlock.number);
+    all[stateBlock.number] = stateBlock.bytes;
     bytesByBlock = all;
   }
 
   private void requireRoom(long moreBytes) {
     if (storedBytes() + moreBytes > options.memoryBytes()) {
-      throw new GaveUp(Allowance.OUT_OF_MEMORY);
+      throw new SearchInconclusive(ResourceLimits.OUT_OF_MEMORY);
     }
   }
 
@@ -119,31 +119,36 @@ public final class StateSet {
     table = new long[1]; // The blocks have everything, so the old table can go first.
     long[] larger = new long[length];
     var nextBlock = new AtomicInteger();
-    crew.together(
+    workerPool.together(
         Math.min(options.threads(), 1 + blocks.size() / 16),
         _ -> {
-          var state = new State();
+          var packedState = new PackedState();
           var hashes = new long[BLOCK_BYTES];
           var offsets = new int[BLOCK_BYTES];
           var scratch = new long[BLOCK_BYTES];
           for (int index; (index = nextBlock.getAndIncrement()) < blocks.size(); ) {
-            reinsert(blocks.get(index), larger, state, hashes, offsets, scratch);
+            reinsert(blocks.get(index), larger, packedState, hashes, offsets, scratch);
           }
         });
     table = larger;
   }
 
   private static void reinsert(
-      Block block, long[] into, State state, long[] hashes, int[] offsets, long[] scratch) {
+      StateBlock stateBlock,
+      long[] into,
+      PackedState packedState,
+      long[] hashes,
+      int[] offsets,
+      long[] scratch) {
     int count = 0;
-    for (int at = 0; at < block.used; count++) {
+    for (int at = 0; at < stateBlock.used; count++) {
       offsets[count] = at;
-      at = state.decode(block.bytes, at);
-      hashes[count] = hash(block.bytes, offsets[count], at);
+      at = packedState.decode(stateBlock.bytes, at);
+      hashes[count] = hash(stateBlock.bytes, offsets[count], at);
     }
     prefetch(into, hashes, count, scratch);
     for (int each = 0; each < count; each++) {
-      long entry = entry(hashes[each], block, offsets[each]);
+      long entry = entry(hashes[each], stateBlock, offsets[each]);
       int index = indexOf(hashes[each], into);
       while (into[index] != 0 || !ENTRIES.compareAndSet(into, index, 0L, entry)) {
         index = nextIndex(index, into);
@@ -189,8 +194,8 @@ public final class StateSet {
     return index + 1 == table.length ? 0 : index + 1;
   }
 
-  static long entry(long hash, Block block, int offset) {
-    return (hash << POSITION_BITS) | ((long) block.number << OFFSET_BITS) | offset;
+  static long entry(long hash, StateBlock stateBlock, int offset) {
+    return (hash << POSITION_BITS) | ((long) stateBlock.number << OFFSET_BITS) | offset;
   }
 
   static boolean hasTag(long entry, long hash) {

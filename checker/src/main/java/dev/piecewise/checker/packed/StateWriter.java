@@ -14,11 +14,11 @@ public final class StateWriter {
   private final int[] asleep = new int[BATCH];
   private final int[] firstIndexes = new int[BATCH];
   private final long[] candidates = new long[BATCH];
-  private final List<Block> written = new ArrayList<>();
+  private final List<StateBlock> written = new ArrayList<>();
   private byte[] waiting = new byte[4096];
   private int count;
-  private Block block;
-  private Block parent;
+  private StateBlock stateBlock;
+  private StateBlock parent;
 
   /** Keeps the compiler from dropping the loads that warm the cache. */
   int warmth;
@@ -28,23 +28,23 @@ public final class StateWriter {
   }
 
   /** Says which block the states from now on are reached from. */
-  public void comeFrom(Block source) {
+  public void comeFrom(StateBlock source) {
     flush();
     parent = source;
   }
 
-  public void add(State state) {
-    ends[count + 1] = encode(state);
-    asleep[count] = state.asleep;
+  public void add(PackedState packedState) {
+    ends[count + 1] = encode(packedState);
+    asleep[count] = packedState.asleep;
     if (++count == BATCH) {
       flush();
     }
   }
 
   /** May miss a state that was added a moment ago. */
-  public boolean contains(State state) {
+  public boolean contains(PackedState packedState) {
     int from = ends[count];
-    int to = encode(state);
+    int to = encode(packedState);
     long hash = StateSet.hash(waiting, from, to);
     long[] table = set.table;
     for (int index = StateSet.indexOf(hash, table); ; index = StateSet.nextIndex(index, table)) {
@@ -55,12 +55,12 @@ public final class StateWriter {
     }
   }
 
-  private int encode(State state) {
-    int needed = ends[count] + state.mostBytes() + Long.BYTES;
+  private int encode(PackedState packedState) {
+    int needed = ends[count] + packedState.mostBytes() + Long.BYTES;
     if (needed > waiting.length) {
       waiting = Arrays.copyOf(waiting, 2 * needed);
     }
-    return state.encode(waiting, ends[count]);
+    return packedState.encode(waiting, ends[count]);
   }
 
   public void flush() {
@@ -122,7 +122,7 @@ public final class StateWriter {
       long entry = (long) StateSet.ENTRIES.getAcquire(table, index);
       if (entry == 0) {
         if (claim(table, index, hash, from, to)) {
-          block.append(to - from, asleep[each]);
+          stateBlock.append(to - from, asleep[each]);
           return true;
         }
       } else if (set.matches(entry, hash, waiting, from, to)) {
@@ -135,29 +135,30 @@ public final class StateWriter {
 
   /** The bytes go first, so that whoever sees the entry can compare with them. */
   private boolean claim(long[] table, int index, long hash, int from, int to) {
-    if (block == null || block.used + to - from > StateSet.BLOCK_BYTES) {
-      block = set.newBlock(to - from);
-      written.add(block);
+    if (stateBlock == null || stateBlock.used + to - from > StateSet.BLOCK_BYTES) {
+      stateBlock = set.newBlock(to - from);
+      written.add(stateBlock);
     }
-    System.arraycopy(waiting, from, block.bytes, block.used, to - from);
+    System.arraycopy(waiting, from, stateBlock.bytes, stateBlock.used, to - from);
     if (!StateSet.ENTRIES.compareAndSet(
-        table, index, 0L, StateSet.entry(hash, block, block.used))) {
+        table, index, 0L, StateSet.entry(hash, stateBlock, stateBlock.used))) {
       return false;
     }
 
-    if (parent != null && (block.parents.isEmpty() || block.parents.getLast() != parent)) {
-      block.parents.add(parent);
+    if (parent != null
+        && (stateBlock.parents.isEmpty() || stateBlock.parents.getLast() != parent)) {
+      stateBlock.parents.add(parent);
     }
     return true;
   }
 
   /** Ends the blocks written since the last call, and returns them. No thread may be adding. */
-  public List<Block> takeBlocks() {
-    if (block != null) {
-      set.trim(block);
-      block = null;
+  public List<StateBlock> takeBlocks() {
+    if (stateBlock != null) {
+      set.trim(stateBlock);
+      stateBlock = null;
     }
-    List<Block> taken = List.copyOf(written);
+    List<StateBlock> taken = List.copyOf(written);
     written.clear();
     return taken;
   }

@@ -3,11 +3,11 @@ package dev.piecewise.checker.packed;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Route;
-import dev.piecewise.checker.step.Sighting;
+import dev.piecewise.checker.step.AddressOwner;
+import dev.piecewise.checker.step.InFlightMessage;
+import dev.piecewise.checker.step.ObservedEvent;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,251 +19,261 @@ import java.util.List;
 public final class Successors {
   /** Takes each next state, which is reused as soon as this returns. */
   public interface Sink {
-    void accept(State next);
+    void accept(PackedState next);
   }
 
   private static final int KEEP = -1;
 
   /** The move being offered to the sink, or the one that threw. */
-  public final Move move = new Move();
+  public final PackedTransition packedTransition = new PackedTransition();
 
-  private final Catalog catalog;
-  private final Rules rules;
-  private final Budget budget;
+  private final InternTables internTables;
+  private final SuccessorRules successorRules;
+  private final BoundCounters boundCounters;
   private final PackedView view;
-  private final Arrivals arrivals;
-  private final Crashes crashes;
-  private final Commuting commuting;
-  private final State next = new State();
-  private State state;
+  private final StepCompletion stepCompletion;
+  private final CrashSuccessors crashSuccessors;
+  private final SleepSetReduction sleepSetReduction;
+  private final PackedState next = new PackedState();
+  private PackedState packedState;
   private boolean merged;
 
   /** A bit for each slot whose handlers need not even be looked up. */
   private int skipped;
 
-  public Successors(Catalog catalog, Rules rules) {
-    this.catalog = catalog;
-    this.rules = rules;
-    budget = new Budget(rules.bounds());
-    view = new PackedView(catalog, rules, budget);
-    arrivals = new Arrivals(catalog, rules, move);
-    crashes = new Crashes(catalog, rules, budget, move, arrivals);
-    commuting = new Commuting(catalog, rules);
+  public Successors(InternTables internTables, SuccessorRules successorRules) {
+    this.internTables = internTables;
+    this.successorRules = successorRules;
+    boundCounters = new BoundCounters(successorRules.bounds());
+    view = new PackedView(internTables, successorRules, boundCounters);
+    stepCompletion = new StepCompletion(internTables, successorRules, packedTransition);
+    crashSuccessors =
+        new CrashSuccessors(
+            internTables, successorRules, boundCounters, packedTransition, stepCompletion);
+    sleepSetReduction = new SleepSetReduction(internTables, successorRules);
   }
 
-  public PackedView view(State shown) {
-    move.begin(null, false, List.of());
+  public PackedView view(PackedState shown) {
+    packedTransition.begin(null, false, List.of());
     return view.of(shown);
   }
 
   /** Whether equal messages were ever merged, so that some step offered may not be a real one. */
   public boolean hasMerged() {
-    return merged && rules.network() != Faults.Network.STICKY;
+    return merged && successorRules.network() != Faults.Network.STICKY;
   }
 
   /** Makes a model's steps also end in this crash, or in none if it is null. */
-  public void crashOnly(Input.CrashNode crash) {
-    crashes.allowOnly(crash);
+  public void crashOnly(StepInput.CrashNode crash) {
+    crashSuccessors.allowOnly(crash);
   }
 
   /** Offers every state one step on, except that a step that does nothing may be left out. */
-  public void expand(State from, Sink sink) {
+  public void expand(PackedState from, Sink sink) {
     begin(from, sink);
-    boolean busy = rules.calm() && hasLocalWork();
-    skipped = crashes.arePossible() ? 0 : commuting.whollyRedundant(from);
+    boolean busy = successorRules.calm() && hasLocalWork();
+    skipped = crashSuccessors.arePossible() ? 0 : sleepSetReduction.whollyRedundant(from);
     for (int slot = 0; slot < from.slotCount; slot++) {
       LocalState local = view.localState(slot);
-      move.input = null;
+      packedTransition.stepInput = null;
       for (LocalState.Own own : local.own()) {
         if (permits(own, busy) && !isSkipped(slot)) {
-          take(own.input, local.on(own), KEEP, own.cost);
+          take(own.stepInput, local.on(own), KEEP, own.cost);
         }
       }
     }
-    Letter previous = null;
+    InternedMessage previous = null;
     for (int index = 0; index < from.letterCount; index++) {
-      Letter letter = catalog.letter(from.letters[index]);
-      if (previous == null || previous.queue() != letter.queue()) {
-        deliver(letter, index);
+      InternedMessage internedMessage = internTables.letter(from.letters[index]);
+      if (previous == null || previous.queue() != internedMessage.queue()) {
+        deliver(internedMessage, index);
       }
-      previous = letter;
+      previous = internedMessage;
     }
-    move.begin(null, false, List.of());
-    crashes.ofAnyNode(from);
+    packedTransition.begin(null, false, List.of());
+    crashSuccessors.ofAnyNode(from);
   }
 
   /** The steps of a state's machines that need no message, or null if any message is in flight. */
-  public List<Input> onlyOwn(State from) {
-    var inputs = new ArrayList<Input>();
+  public List<StepInput> onlyOwn(PackedState from) {
+    var inputs = new ArrayList<StepInput>();
     for (int slot = 0; slot < from.slotCount; slot++) {
-      for (LocalState.Own own : catalog.localState(slot, from.slot(slot)).own()) {
-        inputs.add(own.input);
+      for (LocalState.Own own : internTables.localState(slot, from.slot(slot)).own()) {
+        inputs.add(own.stepInput);
       }
     }
     return from.letterCount == 0 ? inputs : null;
   }
 
   /** Offers the states after just one of {@link #onlyOwn}. */
-  public void takeOwn(State from, int index, Sink sink) {
+  public void takeOwn(PackedState from, int index, Sink sink) {
     begin(from, sink);
     int left = index;
     for (int slot = 0; left >= 0; slot++) {
       LocalState local = view.localState(slot);
       LocalState.Own[] own = local.own();
       if (left < own.length && permits(own[left], false)) {
-        take(own[left].input, local.on(own[left]), KEEP, own[left].cost);
+        take(own[left].stepInput, local.on(own[left]), KEEP, own[left].cost);
       }
       left -= own.length;
     }
   }
 
   /** Offers the states after a model that runs alone is sent a message. */
-  public void receive(State from, Event.Delivered delivered, Sink sink) {
+  public void receive(PackedState from, Event.Delivered delivered, Sink sink) {
     begin(from, sink);
-    Route target = catalog.wiring.route(delivered.to());
-    if (target != null && catalog.wiring.isSubject(target.part())) {
-      Letter letter =
-          catalog.letter(target, new Envelope(delivered.to(), delivered.message(), null));
-      LocalState local = catalog.localState(target.slot, from.slot(target.slot));
+    AddressOwner target = internTables.closedSystem.route(delivered.to());
+    if (target != null && internTables.closedSystem.isSubject(target.part())) {
+      InternedMessage internedMessage =
+          internTables.letter(
+              target, new InFlightMessage(delivered.to(), delivered.message(), null));
+      LocalState local = internTables.localState(target.slot, from.slot(target.slot));
       if (!local.awaitsStart) {
-        take(letter.delivery(), local.on(letter), KEEP, null);
+        take(internedMessage.delivery(), local.on(internedMessage), KEEP, null);
       }
     }
   }
 
   /** Offers the state after a neighbour creates a machine of a model that runs alone. */
-  public void create(State from, Event.Created created, Sink sink) {
+  public void create(PackedState from, Event.Created created, Sink sink) {
     begin(from, sink);
-    Route target = catalog.wiring.route(created.machine());
-    if (target != null && catalog.wiring.isSubject(target.part())) {
+    AddressOwner target = internTables.closedSystem.route(created.machine());
+    if (target != null && internTables.closedSystem.isSubject(target.part())) {
       next.copyFrom(from);
       create(target);
-      arrivals.offer(
+      stepCompletion.offer(
           next,
-          catalog.then(catalog.nothingSeen, new Sighting(created, Sighting.REFINEMENT, true)));
+          internTables.then(
+              internTables.nothingSeen,
+              new ObservedEvent(created, ObservedEvent.REFINEMENT, true)));
     }
   }
 
-  private void begin(State from, Sink sink) {
-    state = from;
-    arrivals.sink = sink;
-    crashes.prepare(from, view(from));
+  private void begin(PackedState from, Sink sink) {
+    packedState = from;
+    stepCompletion.sink = sink;
+    crashSuccessors.prepare(from, view(from));
   }
 
   private boolean isSkipped(int slot) {
-    return (skipped & Commuting.bitOf(slot)) != 0;
+    return (skipped & SleepSetReduction.bitOf(slot)) != 0;
   }
 
   private boolean hasLocalWork() {
-    for (int slot = 0; slot < state.slotCount; slot++) {
+    for (int slot = 0; slot < packedState.slotCount; slot++) {
       for (LocalState.Own own : view.localState(slot).own()) {
-        if (own.calm == Input.Calm.AT_ONCE) {
+        if (own.calm == StepInput.Calm.AT_ONCE) {
           return true;
         }
       }
     }
-    return state.localLetterCount(catalog) > 0;
+    return packedState.localLetterCount(internTables) > 0;
   }
 
   private boolean permits(LocalState.Own own, boolean busy) {
-    if (rules.calm()) {
-      return own.calm != Input.Calm.NEVER && !(busy && own.calm == Input.Calm.WHEN_IDLE);
-    } else if (own.input instanceof Input.BackUp) {
-      return budget.allows(state.spent, Limit.CRASHES)
-          && budget.allows(state.spent, Limit.DAMAGED_DISKS);
+    if (successorRules.calm()) {
+      return own.calm != StepInput.Calm.NEVER && !(busy && own.calm == StepInput.Calm.WHEN_IDLE);
+    } else if (own.stepInput instanceof StepInput.BackUp) {
+      return boundCounters.allows(packedState.spent, Limit.CRASHES)
+          && boundCounters.allows(packedState.spent, Limit.DAMAGED_DISKS);
     }
     return affords(own.cost);
   }
 
   private boolean affords(Limit cost) {
-    if (budget.allows(state.spent, cost)) {
+    if (boundCounters.allows(packedState.spent, cost)) {
       return true;
     }
-    catalog.coverage.cutBy(cost);
+    internTables.coverage.cutBy(cost);
     return false;
   }
 
-  private void deliver(Letter letter, int index) {
-    LocalState local = isSkipped(letter.slot()) ? null : view.localState(letter.slot());
+  private void deliver(InternedMessage internedMessage, int index) {
+    LocalState local =
+        isSkipped(internedMessage.slot()) ? null : view.localState(internedMessage.slot());
     if (local != null && !local.awaitsStart) {
-      Outcome[] outcomes = local.on(letter);
-      int last = index + Math.min(rules.mostCopies(), state.letterCount + 1) - 1;
-      if (letter.remote() && last < state.letterCount && state.letters[last] == letter.number()) {
+      HandlerOutcome[] outcomes = local.on(internedMessage);
+      int last = index + Math.min(successorRules.mostCopies(), packedState.letterCount + 1) - 1;
+      if (internedMessage.remote()
+          && last < packedState.letterCount
+          && packedState.letters[last] == internedMessage.number()) {
         merged = true;
-        take(letter.delivery(), outcomes, KEEP, null);
+        take(internedMessage.delivery(), outcomes, KEEP, null);
       }
-      if (!letter.remote() || rules.network() != Faults.Network.STICKY) {
-        take(letter.delivery(), outcomes, index, null);
+      if (!internedMessage.remote() || successorRules.network() != Faults.Network.STICKY) {
+        take(internedMessage.delivery(), outcomes, index, null);
       }
-      if (letter.remote()
-          && rules.network() == Faults.Network.LOSSY
-          && !rules.calm()
+      if (internedMessage.remote()
+          && successorRules.network() == Faults.Network.LOSSY
+          && !successorRules.calm()
           && affords(Limit.DUPLICATES)) {
-        take(letter.delivery(), outcomes, KEEP, Limit.DUPLICATES);
+        take(internedMessage.delivery(), outcomes, KEEP, Limit.DUPLICATES);
       }
     }
-    if (letter.remote() && rules.losesFreely()) {
-      move.begin(new Input.Lose(letter.envelope()), false, List.of());
-      next.copyFrom(state);
+    if (internedMessage.remote() && successorRules.losesFreely()) {
+      packedTransition.begin(new StepInput.Lose(internedMessage.envelope()), false, List.of());
+      next.copyFrom(packedState);
       next.remove(index);
-      arrivals.offer(next, catalog.nothingSeen);
+      stepCompletion.offer(next, internTables.nothingSeen);
     }
   }
 
-  private void take(Input input, Outcome[] outcomes, int consumed, Limit cost) {
-    for (Outcome outcome : outcomes) {
-      if (outcome.inert() && consumed == KEEP) {
+  private void take(StepInput stepInput, HandlerOutcome[] outcomes, int consumed, Limit cost) {
+    for (HandlerOutcome handlerOutcome : outcomes) {
+      if (handlerOutcome.inert() && consumed == KEEP) {
         continue;
       }
-      move.begin(input, cost == Limit.DUPLICATES, outcome.choices());
-      if (outcome.failure() != null) {
-        throw outcome.failure();
+      packedTransition.begin(stepInput, cost == Limit.DUPLICATES, handlerOutcome.choices());
+      if (handlerOutcome.failure() != null) {
+        throw handlerOutcome.failure();
       }
-      boolean redundant = commuting.isRedundant(state, outcome.footprint());
-      if (redundant && !crashes.arePossible()) {
+      boolean redundant = sleepSetReduction.isRedundant(packedState, handlerOutcome.footprint());
+      if (redundant && !crashSuccessors.arePossible()) {
         continue;
       }
-      next.copyFrom(state);
-      next.spent += budget.unit(cost);
-      next.setSlot(outcome.after().home.slot, outcome.after().number);
+      next.copyFrom(packedState);
+      next.spent += boundCounters.unit(cost);
+      next.setSlot(handlerOutcome.after().home.slot, handlerOutcome.after().number);
       if (consumed != KEEP) {
         next.remove(consumed);
       }
-      Outcome.Effect[] effects = outcome.effects();
+      HandlerOutcome.Effect[] effects = handlerOutcome.effects();
       for (int at = 0; at < effects.length; at++) {
-        if (crashes.arePossible() && (effects[at].worthCutting() || !mayCrashAfter(effects))) {
-          move.cut = at;
-          crashes.of(effects[at].node(), next, outcome.seen()[at]);
-          move.cut = Step.WHOLE;
+        if (crashSuccessors.arePossible()
+            && (effects[at].worthCutting() || !mayCrashAfter(effects))) {
+          packedTransition.cut = at;
+          crashSuccessors.of(effects[at].node(), next, handlerOutcome.seen()[at]);
+          packedTransition.cut = Step.WHOLE;
         }
         apply(effects[at]);
       }
       if (!redundant) {
-        next.asleep = commuting.asleepAfter(outcome.footprint());
-        arrivals.offer(next, outcome.seen()[effects.length]);
+        next.asleep = sleepSetReduction.asleepAfter(handlerOutcome.footprint());
+        stepCompletion.offer(next, handlerOutcome.seen()[effects.length]);
       }
     }
   }
 
   /** Whether a crash after a whole handler can take the place of one inside it. */
-  private boolean mayCrashAfter(Outcome.Effect[] effects) {
-    return rules.reductions()
-        && state.localLetterCount(catalog) + effects.length <= rules.bounds().most(Limit.QUEUED);
+  private boolean mayCrashAfter(HandlerOutcome.Effect[] effects) {
+    return successorRules.reductions()
+        && packedState.localLetterCount(internTables) + effects.length
+            <= successorRules.bounds().most(Limit.QUEUED);
   }
 
-  private void apply(Outcome.Effect effect) {
+  private void apply(HandlerOutcome.Effect effect) {
     if (effect.leaves()) {
       return;
     }
     if (effect.letter() == null) {
       create(effect.target());
     } else {
-      next.post(effect.letter(), catalog, rules.mostCopies());
+      next.post(effect.letter(), internTables, successorRules.mostCopies());
     }
   }
 
-  private void create(Route target) {
+  private void create(AddressOwner target) {
     next.setSlot(
-        target.slot, catalog.localState(target.slot, next.slot(target.slot)).created().number);
+        target.slot, internTables.localState(target.slot, next.slot(target.slot)).created().number);
   }
 }

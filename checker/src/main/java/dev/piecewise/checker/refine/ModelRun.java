@@ -2,10 +2,10 @@ package dev.piecewise.checker.refine;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.refine.ModelStates.Node;
-import dev.piecewise.checker.step.Local;
-import dev.piecewise.checker.step.Route;
-import dev.piecewise.checker.step.Sighting;
-import dev.piecewise.checker.step.Wiring;
+import dev.piecewise.checker.step.AddressOwner;
+import dev.piecewise.checker.step.ClosedSystem;
+import dev.piecewise.checker.step.MachineState;
+import dev.piecewise.checker.step.ObservedEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,19 +15,20 @@ import java.util.stream.Stream;
 
 /**
  * One run of the model that explains as much of a real run as any does, for a person to read. It
- * takes hidden steps as late as it can. It judges nothing: the {@link Acceptor} has done that.
+ * takes hidden steps as late as it can. It judges nothing: the {@link SubsetAutomaton} has done
+ * that.
  */
 public final class ModelRun {
   /** Each way to explain the run so far, with the way that it came from one real step earlier. */
   private final List<Map<Candidate, Candidate>> origins = new ArrayList<>();
 
   public ModelRun(Check check) {
-    var start = new Candidate(new ModelStates(Wiring.ofModel(check)).start(), Renaming.NONE);
+    var start = new Candidate(new ModelStates(ClosedSystem.ofModel(check)).start(), Renaming.NONE);
     origins.add(Map.of(start, start));
   }
 
   /** Follows a real step's visible events, which the acceptor must have let pass. */
-  public void follow(List<Sighting> events) {
+  public void follow(List<ObservedEvent> events) {
     var step = new RealStep(events);
     List<Map<Candidate, Candidate>> explained =
         Stream.<Map<Candidate, Candidate>>generate(LinkedHashMap::new)
@@ -59,8 +60,8 @@ public final class ModelRun {
   }
 
   /** The model's machines at the start, and after each step that was followed. */
-  public List<Map<Route, Local>> states() {
-    var states = new ArrayDeque<Map<Route, Local>>();
+  public List<Map<AddressOwner, MachineState>> states() {
+    var states = new ArrayDeque<Map<AddressOwner, MachineState>>();
     Candidate way = origins.getLast().keySet().iterator().next();
     for (Map<Candidate, Candidate> origin : origins.reversed()) {
       states.addFirst(way.state().machines());

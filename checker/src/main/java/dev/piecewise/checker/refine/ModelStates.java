@@ -1,17 +1,17 @@
 package dev.piecewise.checker.refine;
 
 import dev.piecewise.checker.Event;
-import dev.piecewise.checker.packed.Catalog;
-import dev.piecewise.checker.packed.Move;
-import dev.piecewise.checker.packed.Rules;
-import dev.piecewise.checker.packed.State;
+import dev.piecewise.checker.packed.InternTables;
+import dev.piecewise.checker.packed.PackedState;
+import dev.piecewise.checker.packed.PackedTransition;
+import dev.piecewise.checker.packed.SuccessorRules;
 import dev.piecewise.checker.packed.Successors;
+import dev.piecewise.checker.step.AddressOwner;
+import dev.piecewise.checker.step.ClosedSystem;
 import dev.piecewise.checker.step.Coverage;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Local;
-import dev.piecewise.checker.step.Route;
-import dev.piecewise.checker.step.Sighting;
-import dev.piecewise.checker.step.Wiring;
+import dev.piecewise.checker.step.MachineState;
+import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -23,67 +23,69 @@ import java.util.stream.IntStream;
 /** The states of a model that runs alone, each with the moves from it, found as they are needed. */
 final class ModelStates {
   /** A whole step of the model, with the crash that cuts or replaces it if there is one. */
-  record Transition(List<Sighting> shown, Node target) {}
+  record Transition(List<ObservedEvent> shown, Node target) {}
 
   /** What is done to the model: an input or nothing, and then a crash or nothing. */
-  private record Stimulus(Event input, Input.CrashNode crash) {}
+  private record Stimulus(Event input, StepInput.CrashNode crash) {}
 
   private static final Stimulus NOTHING = new Stimulus(null, null);
 
-  final Hunches hunches = new Hunches();
-  private final Catalog catalog;
-  private final Rules rules;
+  final MatchCache matchCache = new MatchCache();
+  private final InternTables internTables;
+  private final SuccessorRules successorRules;
   private final Map<Bytes, Node> nodes = new ConcurrentHashMap<>();
 
-  ModelStates(Wiring wiring) {
-    catalog = new Catalog(wiring, new Coverage(wiring.check));
-    rules = Rules.explaining(wiring.check);
+  ModelStates(ClosedSystem closedSystem) {
+    internTables = new InternTables(closedSystem, new Coverage(closedSystem.check));
+    successorRules = SuccessorRules.explaining(closedSystem.check);
   }
 
   Node start() {
-    return node(catalog.unobservedStart());
+    return node(internTables.unobservedStart());
   }
 
   int count() {
     return nodes.size();
   }
 
-  private Node node(State state) {
-    return nodes.computeIfAbsent(state.toBytes(), Node::new);
+  private Node node(PackedState packedState) {
+    return nodes.computeIfAbsent(packedState.toBytes(), Node::new);
   }
 
   /** One of the steps that a state offers. It is run only if somebody asks what it does. */
   final class Option {
-    final Input input;
-    final Hunches.Habit habit;
+    final StepInput stepInput;
+    final MatchCache.Habit habit;
     private final Node from;
     private final int index;
     private volatile List<Transition> transitions;
 
-    private Option(Node from, int index, Input input) {
+    private Option(Node from, int index, StepInput stepInput) {
       this.from = from;
       this.index = index;
-      this.input = input;
-      habit = hunches.habitOf(input);
+      this.stepInput = stepInput;
+      habit = matchCache.habitOf(stepInput);
     }
 
     List<Transition> transitions() {
       if (transitions == null) {
         var found = new ArrayList<Transition>(1);
-        var successors = new Successors(catalog, rules);
+        var successors = new Successors(internTables, successorRules);
         successors.takeOwn(
-            State.of(from.state), index, next -> found.add(transition(successors.move, next)));
+            PackedState.of(from.state),
+            index,
+            next -> found.add(transition(successors.packedTransition, next)));
         transitions = found;
       }
       return transitions;
     }
   }
 
-  private Transition transition(Move move, State next) {
-    if (move.input() != null && !move.hasCrash()) {
-      hunches.habitOf(move.input()).learn(move.sightings());
+  private Transition transition(PackedTransition packedTransition, PackedState next) {
+    if (packedTransition.input() != null && !packedTransition.hasCrash()) {
+      matchCache.habitOf(packedTransition.input()).learn(packedTransition.sightings());
     }
-    return new Transition(move.sightings(), node(next));
+    return new Transition(packedTransition.sightings(), node(next));
   }
 
   /** One state. There is one object for each, so identity is equality. */
@@ -100,7 +102,8 @@ final class ModelStates {
     /** Its own steps, or null if it could also deliver a hidden message. */
     List<Option> options() {
       if (options == null) {
-        List<Input> inputs = new Successors(catalog, rules).onlyOwn(State.of(state));
+        List<StepInput> inputs =
+            new Successors(internTables, successorRules).onlyOwn(PackedState.of(state));
         if (inputs == null) {
           return null;
         }
@@ -112,8 +115,8 @@ final class ModelStates {
       return options;
     }
 
-    Map<Route, Local> machines() {
-      return catalog.machinesOf(State.of(state));
+    Map<AddressOwner, MachineState> machines() {
+      return internTables.machinesOf(PackedState.of(state));
     }
 
     /** The states one invisible step on. */
@@ -131,7 +134,7 @@ final class ModelStates {
     /**
      * The steps that take this input, or the model's own if it is null, with and without a crash.
      */
-    List<Transition> on(Event input, Input.CrashNode crash) {
+    List<Transition> on(Event input, StepInput.CrashNode crash) {
       return on(new Stimulus(input, crash));
     }
 
@@ -146,13 +149,14 @@ final class ModelStates {
 
     private List<Transition> explore(Stimulus stimulus) {
       var found = new LinkedHashSet<Transition>();
-      var successors = new Successors(catalog, rules);
-      Successors.Sink sink = next -> found.add(transition(successors.move, next));
+      var successors = new Successors(internTables, successorRules);
+      Successors.Sink sink = next -> found.add(transition(successors.packedTransition, next));
       successors.crashOnly(stimulus.crash);
       switch (stimulus.input) {
-        case Event.Delivered delivered -> successors.receive(State.of(state), delivered, sink);
-        case Event.Created created -> successors.create(State.of(state), created, sink);
-        case null, default -> successors.expand(State.of(state), sink);
+        case Event.Delivered delivered ->
+            successors.receive(PackedState.of(state), delivered, sink);
+        case Event.Created created -> successors.create(PackedState.of(state), created, sink);
+        case null, default -> successors.expand(PackedState.of(state), sink);
       }
       return List.copyOf(found);
     }

@@ -2,34 +2,34 @@ package dev.piecewise.checker.refine;
 
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.refine.ModelStates.Transition;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Sighting;
+import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.StepInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /** What one real step shows, which a model must match with whole steps of its own. */
 final class RealStep {
-  final List<Sighting> events;
+  final List<ObservedEvent> events;
   private final List<List<String>> names;
 
   /** Null unless the step ends in a crash. */
-  private final Input.CrashNode crash;
+  private final StepInput.CrashNode crash;
 
-  RealStep(List<Sighting> events) {
+  RealStep(List<ObservedEvent> events) {
     this.events = events;
     names = events.stream().map(each -> Renaming.namesIn(each.event())).toList();
     crash =
         events.getLast().event() instanceof Event.Crashed crashed
-            ? new Input.CrashNode(crashed.node(), crashed.crash())
+            ? new StepInput.CrashNode(crashed.node(), crashed.crash())
             : null;
   }
 
-  static List<Sighting> visiblePart(List<Sighting> step) {
-    var visible = new ArrayList<Sighting>(step.size());
-    for (Sighting sighting : step) {
-      if (sighting.isSeenBy(Sighting.REFINEMENT)) {
-        visible.add(sighting);
+  static List<ObservedEvent> visiblePart(List<ObservedEvent> step) {
+    var visible = new ArrayList<ObservedEvent>(step.size());
+    for (ObservedEvent observedEvent : step) {
+      if (observedEvent.isSeenBy(ObservedEvent.REFINEMENT)) {
+        visible.add(observedEvent);
       }
     }
     return visible;
@@ -62,13 +62,13 @@ final class RealStep {
     return any;
   }
 
-  private List<Renaming> match(Renaming renaming, List<Sighting> shown, int from) {
+  private List<Renaming> match(Renaming renaming, List<ObservedEvent> shown, int from) {
     if (shown.isEmpty() || from + shown.size() > events.size()) {
       return List.of();
     }
     List<Renaming> ways = List.of(renaming);
     for (int at = from; at < from + shown.size() && !ways.isEmpty(); at++) {
-      Sighting modelled = shown.get(at - from);
+      ObservedEvent modelled = shown.get(at - from);
       var longer = new ArrayList<Renaming>(1);
       if (modelled.inbound() == events.get(at).inbound()) {
         for (Renaming way : ways) {

@@ -2,20 +2,20 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Condition;
-import dev.piecewise.checker.module.Lists;
-import dev.piecewise.checker.packed.Block;
-import dev.piecewise.checker.packed.Catalog;
+import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.packed.InternTables;
+import dev.piecewise.checker.packed.PackedState;
 import dev.piecewise.checker.packed.PackedView;
-import dev.piecewise.checker.packed.Rules;
-import dev.piecewise.checker.packed.State;
+import dev.piecewise.checker.packed.StateBlock;
 import dev.piecewise.checker.packed.StateSet;
 import dev.piecewise.checker.packed.StateWriter;
+import dev.piecewise.checker.packed.SuccessorRules;
 import dev.piecewise.checker.packed.Successors;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Found;
+import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.step.Worker;
-import dev.piecewise.checker.world.History;
+import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,19 +30,20 @@ final class BreadthFirst {
 
   private static final int BLOCKS_BETWEEN_HEAP_READINGS = 8;
 
-  private final Session session;
-  private final Catalog catalog;
-  private final Rules rules;
+  private final CheckSession checkSession;
+  private final InternTables internTables;
+  private final SuccessorRules successorRules;
   private final StateSet seen;
-  private final Map<Bytes, History> starts = new HashMap<>();
-  private final List<List<Block>> levels = new ArrayList<>();
+  private final Map<Bytes, StepHistory> starts = new HashMap<>();
+  private final List<List<StateBlock>> levels = new ArrayList<>();
   private volatile boolean misled;
 
-  BreadthFirst(Session session, Catalog catalog, Bounds bounds, boolean reductions) {
-    this.session = session;
-    this.catalog = catalog;
-    rules = Rules.searching(session.check, bounds, reductions);
-    seen = new StateSet(session.crew, session.options);
+  BreadthFirst(
+      CheckSession checkSession, InternTables internTables, Bounds bounds, boolean reductions) {
+    this.checkSession = checkSession;
+    this.internTables = internTables;
+    successorRules = SuccessorRules.searching(checkSession.check, bounds, reductions);
+    seen = new StateSet(checkSession.workerPool, checkSession.options);
   }
 
   /** Whether an invariant looked at something that a reduction assumes nobody looks at. */
@@ -59,41 +60,44 @@ final class BreadthFirst {
   }
 
   /** The states of each depth that has been explored completely. */
-  List<List<Block>> levels() {
+  List<List<StateBlock>> levels() {
     return levels;
   }
 
-  void run(List<History> from) {
+  void run(List<StepHistory> from) {
     var writer = new StateWriter(seen);
-    for (History history : from) {
-      State start = catalog.pack(Session.resume(session.exactWorld(true), history, 0), true);
-      starts.putIfAbsent(start.toBytes(), history);
+    for (StepHistory stepHistory : from) {
+      PackedState start =
+          internTables.pack(
+              CheckSession.resume(checkSession.exactWorld(true), stepHistory, 0), true);
+      starts.putIfAbsent(start.toBytes(), stepHistory);
       writer.add(start);
     }
     writer.flush();
-    for (List<Block> level = writer.takeBlocks(); !level.isEmpty(); ) {
-      List<Block> next = expand(level);
-      level.forEach(Block::wake);
+    for (List<StateBlock> level = writer.takeBlocks(); !level.isEmpty(); ) {
+      List<StateBlock> next = expand(level);
+      level.forEach(StateBlock::wake);
       levels.add(level);
       level = next;
     }
   }
 
-  private List<Block> expand(List<Block> level) {
+  private List<StateBlock> expand(List<StateBlock> level) {
     var nextBlock = new AtomicInteger();
     var writers = new ConcurrentLinkedQueue<StateWriter>();
-    session.crew.together(
-        Math.min(session.options.threads(), level.size()),
+    checkSession.workerPool.together(
+        Math.min(checkSession.options.threads(), level.size()),
         _ -> {
           // Each thread makes its own, so that no two share a cache line.
           var expander = new Expander(new StateWriter(seen));
           writers.add(expander.writer);
           for (int index;
-              !session.crew.isStopped() && (index = nextBlock.getAndIncrement()) < level.size(); ) {
-            session.allowance.takeTurn();
-            session.allowance.requireTime();
+              !checkSession.workerPool.isStopped()
+                  && (index = nextBlock.getAndIncrement()) < level.size(); ) {
+            checkSession.resourceLimits.takeTurn();
+            checkSession.resourceLimits.requireTime();
             if (index % BLOCKS_BETWEEN_HEAP_READINGS == 0) {
-              session.allowance.requireHeap();
+              checkSession.resourceLimits.requireHeap();
             }
             expander.expand(level.get(index));
           }
@@ -104,76 +108,83 @@ final class BreadthFirst {
   /** One thread's share of a level. */
   private final class Expander {
     private final StateWriter writer;
-    private final Successors successors = new Successors(catalog, rules);
+    private final Successors successors = new Successors(internTables, successorRules);
     private final Successors.Sink sink;
-    private final State state = new State();
-    private Block block;
+    private final PackedState packedState = new PackedState();
+    private StateBlock stateBlock;
     private int visited;
 
     Expander(StateWriter writer) {
       this.writer = writer;
       sink = writer::add;
-      Worker.whereabouts(step -> Lists.concat(pathTo(state, block), successors.move.stepsOr(step)));
+      SearchWorker.whereabouts(
+          step ->
+              ImmutableLists.concat(
+                  pathTo(packedState, stateBlock), successors.packedTransition.stepsOr(step)));
     }
 
-    void expand(Block source) {
-      block = source;
+    void expand(StateBlock source) {
+      stateBlock = source;
       writer.comeFrom(source);
       try {
-        source.forEach(state, this::visit);
-      } catch (Found found) {
+        source.forEach(packedState, this::visit);
+      } catch (ViolationFound violationFound) {
         throw new Counterexample(
-            found.violation, Lists.concat(pathTo(state, source), successors.move.steps()));
+            violationFound.violation,
+            ImmutableLists.concat(
+                pathTo(packedState, source), successors.packedTransition.steps()));
       }
       writer.flush();
     }
 
     private boolean visit() {
-      PackedView view = successors.view(state);
+      PackedView view = successors.view(packedState);
       view.requireInvariants();
       if (view.hasMisled()) {
         misled = true;
       }
-      session.coverage.visit(view);
-      Condition bound = view.firstFalse(session.check.constraints());
+      checkSession.coverage.visit(view);
+      Condition bound = view.firstFalse(checkSession.check.constraints());
       if (bound == null) {
-        successors.expand(state, sink);
+        successors.expand(packedState, sink);
       } else {
-        session.coverage.cutBy(bound.name());
+        checkSession.coverage.cutBy(bound.name());
       }
-      session.allowance.requireTimeNowAndThen(visited++);
-      return !session.crew.isStopped();
+      checkSession.resourceLimits.requireTimeNowAndThen(visited++);
+      return !checkSession.workerPool.isStopped();
     }
   }
 
   /** Finds the way back through the few blocks that each block's states came from. */
-  List<Step> pathTo(State state, Block block) {
+  List<Step> pathTo(PackedState packedState, StateBlock stateBlock) {
     var path = new ArrayDeque<List<Step>>();
-    Link link = new Link(state.toBytes(), block, List.of());
+    Link link = new Link(packedState.toBytes(), stateBlock, List.of());
     while (!link.block.parents().isEmpty()) {
       link = predecessor(link);
       path.addFirst(link.steps);
     }
-    return Lists.concat(
+    return ImmutableLists.concat(
         starts.get(link.state).steps(), path.stream().flatMap(List::stream).toList());
   }
 
-  private record Link(Bytes state, Block block, List<Step> steps) {}
+  private record Link(Bytes state, StateBlock block, List<Step> steps) {}
 
   private Link predecessor(Link child) {
-    var successors = new Successors(catalog, rules);
-    var state = new State();
+    var successors = new Successors(internTables, successorRules);
+    var packedState = new PackedState();
     var found = new ArrayList<Link>();
-    for (Block parent : child.block.parents()) {
+    for (StateBlock parent : child.block.parents()) {
       parent.forEach(
-          state,
+          packedState,
           () -> {
-            if (successors.view(state).firstFalse(session.check.constraints()) == null) {
+            if (successors.view(packedState).firstFalse(checkSession.check.constraints()) == null) {
               successors.expand(
-                  state,
+                  packedState,
                   next -> {
                     if (next.toBytes().equals(child.state)) {
-                      found.add(new Link(state.toBytes(), parent, successors.move.steps()));
+                      found.add(
+                          new Link(
+                              packedState.toBytes(), parent, successors.packedTransition.steps()));
                     }
                   });
             }

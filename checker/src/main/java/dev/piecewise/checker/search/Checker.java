@@ -8,15 +8,15 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.drive.Reexecution;
-import dev.piecewise.checker.packed.Catalog;
-import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.drive.StatelessChecker;
+import dev.piecewise.checker.packed.InternTables;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
-import dev.piecewise.checker.step.GaveUp;
-import dev.piecewise.checker.step.Program;
-import dev.piecewise.checker.step.Turns;
-import dev.piecewise.checker.world.History;
+import dev.piecewise.checker.step.CpuScheduler;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.ScannedProgram;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.WorkerPool;
+import dev.piecewise.checker.world.StepHistory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -38,10 +38,10 @@ public final class Checker {
   private final Options options;
 
   /** Null unless it shares its time with other checks. */
-  private final Turns.Share share;
+  private final CpuScheduler.Share share;
 
   private final Runnable onViolation;
-  private Session session;
+  private CheckSession checkSession;
   private volatile BreadthFirst pass;
   private long states;
   private long storedBytes;
@@ -59,7 +59,7 @@ public final class Checker {
   }
 
   /** One of several, whose owner is told of a violation before its trace is shortened. */
-  Checker(Check check, Options options, Turns.Share share, Runnable onViolation) {
+  Checker(Check check, Options options, CpuScheduler.Share share, Runnable onViolation) {
     this.share = share;
     this.onViolation = onViolation;
     this.check = check;
@@ -73,23 +73,23 @@ public final class Checker {
   public static Result run(Check check, Options options) {
     var checker = new Checker(check, options);
     Result result = checker.run();
-    if (options.suite() == null && checker.session != null && restsOnDeterminism(result)) {
-      checker.session.wiring.program().requireDeterministic(check.name(), () -> false);
+    if (options.suite() == null && checker.checkSession != null && restsOnDeterminism(result)) {
+      checker.checkSession.closedSystem.program().requireDeterministic(check.name(), () -> false);
     }
     return result;
   }
 
   public Result run() {
     if (check.library().isPresent()) {
-      return new Reexecution(check, options, share, onViolation).run();
+      return new StatelessChecker(check, options, share, onViolation).run();
     }
-    var allowance = new Allowance(options, share);
+    var resourceLimits = new ResourceLimits(options, share);
     try {
       if (options.suite() != null) {
-        Program.of(options.suite())
-            .requireDeterministic(options.suite().getSimpleName(), allowance::isTimeUp);
+        ScannedProgram.of(options.suite())
+            .requireDeterministic(options.suite().getSimpleName(), resourceLimits::isTimeUp);
       }
-    } catch (GaveUp late) {
+    } catch (SearchInconclusive late) {
       return new Result(
           check,
           Verdict.INCONCLUSIVE,
@@ -103,45 +103,49 @@ public final class Checker {
           Optional.empty(),
           Optional.empty());
     }
-    try (var crew = new Crew(options)) {
-      session = new Session(check, options, crew, allowance);
+    try (var workerPool = new WorkerPool(options)) {
+      checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       if (isOnAgenda() && check.search().samples()) {
-        share.favourWhile(() -> !session.coverage.missing().isEmpty());
+        share.favourWhile(() -> !checkSession.coverage.missing().isEmpty());
       }
       Verdict verdict =
-          crew.supervise(this::search, this::reportProgress, session.allowance::isTimeUp);
+          workerPool.supervise(
+              this::search, this::reportProgress, checkSession.resourceLimits::isTimeUp);
       if (verdict != Verdict.EXHAUSTED) {
-        session.requireAllExplained();
+        checkSession.requireAllExplained();
       }
-      List<String> missing = session.coverage.missing();
+      List<String> missing = checkSession.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
     } catch (Counterexample found) {
       summarize(null);
-      session.allowance.liftTimeLimit();
+      checkSession.resourceLimits.liftTimeLimit();
       onViolation.run();
       try {
-        Evidence evidence = Evidence.of(session, found);
-        return result(Verdict.VIOLATED, evidence.violation(), evidence.file());
-      } catch (GaveUp unrepeatable) {
+        ConfirmedViolation confirmedViolation = ConfirmedViolation.of(checkSession, found);
+        return result(Verdict.VIOLATED, confirmedViolation.violation(), confirmedViolation.file());
+      } catch (SearchInconclusive unrepeatable) {
         covered.add(unrepeatable.getMessage());
         return result(Verdict.INCONCLUSIVE, null, null);
       } catch (OutOfMemoryError _) {
-        covered.add(Allowance.OUT_OF_MEMORY);
+        covered.add(ResourceLimits.OUT_OF_MEMORY);
         return result(Verdict.INCONCLUSIVE, null, null);
       }
-    } catch (GaveUp last) {
-      GaveUp gaveUp = Objects.requireNonNullElse(session.unexplained, last);
-      if (gaveUp.isForWantOfResources() && missedByScouts != null) {
-        return unfinished(gaveUp.getMessage());
+    } catch (SearchInconclusive last) {
+      SearchInconclusive searchInconclusive =
+          Objects.requireNonNullElse(checkSession.unexplained, last);
+      if (searchInconclusive.isForWantOfResources() && missedByScouts != null) {
+        return unfinished(searchInconclusive.getMessage());
       }
-      summarize(gaveUp.getMessage());
-      session.allowance.liftTimeLimit();
+      summarize(searchInconclusive.getMessage());
+      checkSession.resourceLimits.liftTimeLimit();
       return result(
           Verdict.INCONCLUSIVE,
           null,
-          gaveUp.steps == null ? null : Evidence.undecided(session, gaveUp));
+          searchInconclusive.steps == null
+              ? null
+              : ConfirmedViolation.undecided(checkSession, searchInconclusive));
     } catch (OutOfMemoryError _) {
-      summarize(Allowance.OUT_OF_MEMORY);
+      summarize(ResourceLimits.OUT_OF_MEMORY);
       return result(Verdict.INCONCLUSIVE, null, null);
     }
   }
@@ -157,9 +161,10 @@ public final class Checker {
   }
 
   private Verdict search() {
-    session.allowance.takeTurn();
+    checkSession.resourceLimits.takeTurn();
     Search last = check.search();
-    if (last.bounds().most(Bounds.Limit.CRASHES) > 0 && session.wiring.crashes.isEmpty()) {
+    if (last.bounds().most(Bounds.Limit.CRASHES) > 0
+        && checkSession.closedSystem.crashes.isEmpty()) {
       covered.add("no node can crash");
     }
     if (last.samples()) {
@@ -170,9 +175,9 @@ public final class Checker {
           "The check %s must finish promptly, which only a deep search tests. Give it one.",
           check.name());
     }
-    List<History> starts = List.of(History.EMPTY);
+    List<StepHistory> starts = List.of(StepHistory.EMPTY);
     if (last instanceof Search.Staged staged) {
-      starts = new Starts(session).find(staged, staged.starts());
+      starts = new StartStates(checkSession).find(staged, staged.starts());
       covered.add("from " + starts.size() + " states where " + staged.goal().name());
       last = staged.then();
     }
@@ -192,25 +197,25 @@ public final class Checker {
   private void sample() {
     Search.Staged staged = check.search() instanceof Search.Staged stage ? stage : null;
     var deep = (Search.Deep) (staged == null ? check.search() : staged.then());
-    boolean timed = session.allowance.isTimed();
+    boolean timed = checkSession.resourceLimits.isTimed();
     int startsUsed = 0;
     long runs = 0;
-    List<History> starts = List.of(History.EMPTY);
-    for (int round = 0; round == 0 || (timed && !session.allowance.isTimeUp()); round++) {
+    List<StepHistory> starts = List.of(StepHistory.EMPTY);
+    for (int round = 0; round == 0 || (timed && !checkSession.resourceLimits.isTimeUp()); round++) {
       if (staged != null) {
         try {
           starts =
-              new Starts(session)
+              new StartStates(checkSession)
                   .find(staged, timed ? Math.min(staged.starts(), 2 + 2 * round) : staged.starts());
           startsUsed += starts.size();
-        } catch (GaveUp failure) {
+        } catch (SearchInconclusive failure) {
           if (round == 0 || !isBadLuck(failure)) {
             throw failure;
           }
         }
       }
-      var search = new DeepSearch(session, deep, starts, null, 0);
-      long before = session.schedules.sum();
+      var search = new RandomSearch(checkSession, deep, starts, null, 0);
+      long before = checkSession.schedules.sum();
       if (timed) {
         long each = (long) FIRST_ROUND_RUNS << (round % ROUNDS_BEFORE_REPEATING);
         search.run(each * options.threads(), each);
@@ -218,16 +223,16 @@ public final class Checker {
         search.run();
         // A rare goal must not hang on the luck of one seed, so the search goes on for a while.
         for (int more = 0;
-            more < MORE_ROUNDS_FOR_GOALS && !session.coverage.missing().isEmpty();
+            more < MORE_ROUNDS_FOR_GOALS && !checkSession.coverage.missing().isEmpty();
             more++) {
           search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
         }
       }
-      runs += session.schedules.sum() - before;
+      runs += checkSession.schedules.sum() - before;
     }
     // The runs that only looked for starts do not count.
     if (runs == 0) {
-      throw new GaveUp(Allowance.OUT_OF_TIME);
+      throw new SearchInconclusive(ResourceLimits.OUT_OF_TIME);
     }
     if (staged != null) {
       covered.add("from " + startsUsed + " states where " + staged.goal().name());
@@ -236,20 +241,21 @@ public final class Checker {
   }
 
   /** Whether a search for new starts merely found none, so that the old ones will have to do. */
-  private boolean isBadLuck(GaveUp failure) {
-    return failure.isUnreached() || (failure.steps == null && session.allowance.isTimeUp());
+  private boolean isBadLuck(SearchInconclusive failure) {
+    return failure.isUnreached()
+        || (failure.steps == null && checkSession.resourceLimits.isTimeUp());
   }
 
   /**
    * An exhaustive search that the clock may end has seen only shallow states, so some random runs
    * go first. They leave out the bounds on messages, which only keep the states few.
    */
-  private void scout(Bounds bounds, List<History> starts) {
+  private void scout(Bounds bounds, List<StepHistory> starts) {
     Bounds roomy = bounds.inFlight(SCOUTS_MESSAGES).queued(SCOUTS_MESSAGES);
     var scouts = (Search.Deep) Search.deep(roomy, SCOUTS, SCOUTS_STEPS);
-    var search = new DeepSearch(session, scouts, starts, null, 0);
-    List<String> missed = session.coverage.disregarding(() -> search.run(SCOUTS, SCOUTS));
-    session.allowance.requireTime();
+    var search = new RandomSearch(checkSession, scouts, starts, null, 0);
+    List<String> missed = checkSession.coverage.disregarding(() -> search.run(SCOUTS, SCOUTS));
+    checkSession.resourceLimits.requireTime();
     missedByScouts = missed;
   }
 
@@ -261,31 +267,33 @@ public final class Checker {
     covered.add(sampled());
     summarize("its exhaustive search " + why);
     List<String> missing =
-        session.coverage.missing().stream().filter(missedByScouts::contains).toList();
+        checkSession.coverage.missing().stream().filter(missedByScouts::contains).toList();
     if (!missing.isEmpty()) {
       covered.add("it had yet to reach " + String.join(", ", missing));
     }
     return result(missing.isEmpty() ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
   }
 
-  private void exhaust(Bounds target, List<History> starts) {
-    var catalog = new Catalog(session.wiring, session.coverage);
+  private void exhaust(Bounds target, List<StepHistory> starts) {
+    var internTables = new InternTables(checkSession.closedSystem, checkSession.coverage);
     for (Bounds bounds : target.rising()) {
-      session.coverage.forgetCuts();
-      pass = new BreadthFirst(session, catalog, bounds, options.reductions());
+      checkSession.coverage.forgetCuts();
+      pass = new BreadthFirst(checkSession, internTables, bounds, options.reductions());
       pass.run(starts);
       if (pass.hasMisled()) {
-        pass = new BreadthFirst(session, catalog, bounds, false);
+        pass = new BreadthFirst(checkSession, internTables, bounds, false);
         pass.run(starts);
       }
-      check.finishes().forEach(done -> new EveryStateFinishes(session, catalog, pass, done).run());
+      check
+          .finishes()
+          .forEach(done -> new ExhaustiveLiveness(checkSession, internTables, pass, done).run());
       caveat =
           String.format(
               Locale.ROOT, "all %,d states within %s", pass.states(), check.describe(bounds));
       options.progress().accept(check.name() + ": " + caveat);
     }
     covered.add(caveat);
-    List<String> cutBy = session.coverage.cutBy();
+    List<String> cutBy = checkSession.coverage.cutBy();
     covered.add(
         cutBy.isEmpty() ? "no bound cut anything off" : "cut off by " + String.join(", ", cutBy));
     release();
@@ -323,15 +331,18 @@ public final class Checker {
 
   private String sampled() {
     return String.format(
-        Locale.ROOT, "%,d runs with %,d steps", session.schedules.sum(), session.steps.sum());
+        Locale.ROOT,
+        "%,d runs with %,d steps",
+        checkSession.schedules.sum(),
+        checkSession.steps.sum());
   }
 
   private Result unreached(List<String> missing) {
     // A search that the clock ended may simply not have got there yet.
-    if (check.search().samples() && session.allowance.isTimed()) {
+    if (check.search().samples() && checkSession.resourceLimits.isTimed()) {
       covered.add("ran out of time before reaching " + String.join(", ", missing));
     } else {
-      covered.add(GaveUp.unreached(missing).getMessage());
+      covered.add(SearchInconclusive.unreached(missing).getMessage());
     }
     return result(Verdict.INCONCLUSIVE, null, null);
   }
@@ -342,17 +353,17 @@ public final class Checker {
           String.format(
               Locale.ROOT,
               "up to %,d model states explain a run",
-              session.coverage.mostModelStates()));
+              checkSession.coverage.mostModelStates()));
     }
     return new Result(
         check,
         verdict,
         states,
         storedBytes,
-        session.schedules.sum(),
-        session.steps.sum(),
-        isOnAgenda() ? share.usedSeconds() : session.allowance.elapsedSeconds(),
-        session.coverage.cutBy(),
+        checkSession.schedules.sum(),
+        checkSession.steps.sum(),
+        isOnAgenda() ? share.usedSeconds() : checkSession.resourceLimits.elapsedSeconds(),
+        checkSession.coverage.cutBy(),
         covered.toString(),
         Optional.ofNullable(violation),
         Optional.ofNullable(trace));

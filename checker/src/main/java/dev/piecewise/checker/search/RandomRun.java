@@ -5,11 +5,11 @@ import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.Choices;
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.world.Delivered;
-import dev.piecewise.checker.world.Ready;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.world.DeliveredMessage;
+import dev.piecewise.checker.world.EnabledStep;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,18 +25,18 @@ final class RandomRun {
   private final SplittableRandom random;
   private final Check check;
   private final boolean lossy;
-  private final List<Ready> ready = new ArrayList<>();
-  private Ready taken;
+  private final List<EnabledStep> ready = new ArrayList<>();
+  private EnabledStep taken;
   private boolean crashed;
 
   /** The node that last did anything, which faults are more likely to hit. */
-  private int busyNode = Spell.NO_NODE;
+  private int busyNode = FaultWindow.NO_NODE;
 
   private boolean crashIsDue;
   private int sparedUntil;
 
   /** Late copies that arrive before all else. */
-  private final ArrayDeque<Ready> pressing = new ArrayDeque<>();
+  private final ArrayDeque<EnabledStep> pressing = new ArrayDeque<>();
 
   RandomRun(World world, Scheduler scheduler, Bounds bounds, SplittableRandom random) {
     this.world = world;
@@ -48,7 +48,7 @@ final class RandomRun {
   }
 
   /** The step whose handler just ran to its end, or null. */
-  Ready taken() {
+  EnabledStep taken() {
     return taken;
   }
 
@@ -91,10 +91,10 @@ final class RandomRun {
     world.ready(ready);
     ready.removeIf(
         each ->
-            each.input instanceof Input.BackUp
+            each.stepInput instanceof StepInput.BackUp
                 ? !affords(Limit.DAMAGED_DISKS)
-                : !affords(each.input.cost()));
-    Input.CrashNode crash =
+                : !affords(each.stepInput.cost()));
+    StepInput.CrashNode crash =
         ready.isEmpty() || crashIsDue || random.nextDouble() < weather.crash() ? drawCrash() : null;
     crashIsDue = false;
     if (crash != null && (ready.isEmpty() || random.nextDouble() > weather.cut())) {
@@ -102,36 +102,36 @@ final class RandomRun {
     } else if (ready.isEmpty()) {
       return false;
     } else {
-      Ready copy = pressing.poll();
+      EnabledStep copy = pressing.poll();
       handle(copy != null && ready.contains(copy) ? copy : scheduler.pick(ready), crash, weather);
     }
     return true;
   }
 
-  private void handle(Ready next, Input.CrashNode crash, Scheduler.Weather weather) {
-    Input input = next.input;
+  private void handle(EnabledStep next, StepInput.CrashNode crash, Scheduler.Weather weather) {
+    StepInput stepInput = next.stepInput;
     if (lossy && next.isRemoteMessage()) {
       double luck = random.nextDouble();
       if (luck < weather.loss() || scheduler.drops(next)) {
-        take(new Input.Lose(next.envelope()));
+        take(new StepInput.Lose(next.envelope()));
         return;
       } else if (luck < weather.loss() + weather.duplication() && affords(Limit.DUPLICATES)) {
-        input = new Input.Duplicate(next.envelope());
+        stepInput = new StepInput.Duplicate(next.envelope());
       }
     }
     world.take(
-        input,
+        stepInput,
         Choices.random(random),
         crash == null ? Step.WHOLE : Integer.numberOfTrailingZeros(random.nextInt()));
     if (world.dyingNode().isPresent()) {
-      crash(new Input.CrashNode(world.dyingNode().getAsInt(), crash.crash()));
+      crash(new StepInput.CrashNode(world.dyingNode().getAsInt(), crash.crash()));
     } else {
       taken = next;
-      busyNode = next.input instanceof Input.Act ? busyNode : next.target.address().node();
+      busyNode = next.stepInput instanceof StepInput.Act ? busyNode : next.target.address().node();
       // A crash that found no handler to cut must still come, or quiet runs would have few.
       crashIsDue = crash != null;
       if (lossy && random.nextDouble() < weather.dejaVu() && mayAnswerAgain()) {
-        for (Delivered old : DejaVu.answersTo(next.target.home, world, random)) {
+        for (DeliveredMessage old : StaleReplyInjector.answersTo(next.target.home, world, random)) {
           if (mayAnswerAgain()) {
             pressing.add(world.echo(old));
           }
@@ -145,11 +145,11 @@ final class RandomRun {
    * kind is as likely as any other, however rarely it is sent.
    */
   private void echo() {
-    List<Delivered> old = world.delivered();
+    List<DeliveredMessage> old = world.delivered();
     var byKind = new LinkedHashMap<Integer, List<Integer>>();
     for (int index = 0; index < old.size(); index++) {
       byKind
-          .computeIfAbsent(Features.kindOf(old.get(index).message()), _ -> new ArrayList<>())
+          .computeIfAbsent(StepFeatures.kindOf(old.get(index).message()), _ -> new ArrayList<>())
           .add(index);
     }
     if (old.isEmpty()) {
@@ -157,12 +157,12 @@ final class RandomRun {
     }
     int first = anyOf(anyOf(List.copyOf(byKind.values())));
     int node = old.get(first).message().target.address().node();
-    List<Delivered> burst =
+    List<DeliveredMessage> burst =
         old.subList(first, old.size()).stream()
             .filter(each -> each.message().target.address().node() == node)
             .limit(1 + Integer.numberOfTrailingZeros(random.nextInt()))
             .toList();
-    for (Delivered each : burst) {
+    for (DeliveredMessage each : burst) {
       if (mayEcho()) {
         world.echo(each);
       }
@@ -178,7 +178,7 @@ final class RandomRun {
     return affords(Limit.DUPLICATES) && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT);
   }
 
-  private void crash(Input.CrashNode crash) {
+  private void crash(StepInput.CrashNode crash) {
     take(crash);
     crashed = true;
     scheduler.notice(crash.node());
@@ -189,28 +189,30 @@ final class RandomRun {
   }
 
   private boolean loseOne() {
-    List<Envelope> remote = world.inFlightInOrder().stream().filter(Envelope::isRemote).toList();
-    take(new Input.Lose(anyOf(remote)));
+    List<InFlightMessage> remote =
+        world.inFlightInOrder().stream().filter(InFlightMessage::isRemote).toList();
+    take(new StepInput.Lose(anyOf(remote)));
     return true;
   }
 
-  private Input.CrashNode drawCrash() {
+  private StepInput.CrashNode drawCrash() {
     if (!affords(Limit.CRASHES)) {
       return null;
     }
     boolean damage = affords(Limit.DAMAGED_DISKS) && world.firstFalse(check.damageGuards()) == null;
-    List<Input.CrashNode> possible =
+    List<StepInput.CrashNode> possible =
         world.wiring().crashes.stream()
             .filter(
                 crash -> !world.isGone(crash.node()) && (damage || !crash.crash().damagesDisk()))
             .toList();
-    List<Input.CrashNode> aimed = possible.stream().filter(it -> it.node() == busyNode).toList();
+    List<StepInput.CrashNode> aimed =
+        possible.stream().filter(it -> it.node() == busyNode).toList();
     return possible.isEmpty()
         ? null
         : anyOf(aimed.isEmpty() || random.nextBoolean() ? possible : aimed);
   }
 
-  private void take(Input fault) {
+  private void take(StepInput fault) {
     world.take(fault, Choices.random(random), Step.WHOLE);
   }
 

@@ -1,6 +1,6 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.world.History;
+import dev.piecewise.checker.world.StepHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ final class RareStates {
    * @param origin how many of its steps belong to an earlier stage
    * @param node where its last step happened
    */
-  record Way(History history, int origin, int node) {}
+  record Way(StepHistory history, int origin, int node) {}
 
   private static final class Kind {
     Way way;

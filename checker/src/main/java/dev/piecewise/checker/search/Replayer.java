@@ -3,13 +3,13 @@ package dev.piecewise.checker.search;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
-import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
-import dev.piecewise.checker.step.GaveUp;
-import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.trace.Retelling;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.WorkerPool;
+import dev.piecewise.checker.trace.ReplayComparison;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.World;
 import java.util.List;
@@ -22,43 +22,44 @@ public final class Replayer {
   private Replayer() {}
 
   public static Replay replay(Check check, Trace trace, Options options) {
-    var retelling = new Retelling(trace);
-    try (var crew = new Crew(options)) {
-      var session = new Session(check, options, crew, new Allowance(options));
-      crew.supervise(() -> run(session, trace, retelling));
-      return retelling.held();
+    var replayComparison = new ReplayComparison(trace);
+    try (var workerPool = new WorkerPool(options)) {
+      var checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));
+      workerPool.supervise(() -> run(checkSession, trace, replayComparison));
+      return replayComparison.held();
     } catch (Counterexample found) {
-      return retelling.violated(found.violation);
-    } catch (GaveUp gaveUp) {
-      return retelling.undecided(gaveUp.getMessage());
+      return replayComparison.violated(found.violation);
+    } catch (SearchInconclusive searchInconclusive) {
+      return replayComparison.undecided(searchInconclusive.getMessage());
     }
   }
 
-  private static World run(Session session, Trace trace, Retelling retelling) {
-    World world = session.newWorld(true);
+  private static World run(
+      CheckSession checkSession, Trace trace, ReplayComparison replayComparison) {
+    World world = checkSession.newWorld(true);
     for (Trace.Entry entry : trace.entries()) {
-      List<Input> possible = world.possible();
-      Input input = entry.among(possible).orElse(null);
-      if (input == null) {
-        retelling.impossible(entry, possible);
+      List<StepInput> possible = world.possible();
+      StepInput stepInput = entry.among(possible).orElse(null);
+      if (stepInput == null) {
+        replayComparison.impossible(entry, possible);
         continue;
       }
-      retelling.begin(entry);
+      replayComparison.begin(entry);
       try {
-        world.take(new Step(input, entry.choices(), entry.cut()));
+        world.take(new Step(stepInput, entry.choices(), entry.cut()));
       } finally {
-        retelling.compare(
+        replayComparison.compare(
             entry,
             Trace.Entry.of(world.history().last(), world.lastReaction()).named(entry.input()));
       }
     }
     if (world.dyingNode().isEmpty()) {
-      Evidence.judgeEnd(session, world, trace.headline());
+      ConfirmedViolation.judgeEnd(checkSession, world, trace.headline());
     }
     if (trace.headline().startsWith("progress: ")
-        && session.check.finishes().stream()
-            .noneMatch(it -> Evidence.asksFor(trace.headline(), it))) {
-      throw new GaveUp("the check no longer has the trace's promise of progress");
+        && checkSession.check.finishes().stream()
+            .noneMatch(it -> ConfirmedViolation.asksFor(trace.headline(), it))) {
+      throw new SearchInconclusive("the check no longer has the trace's promise of progress");
     }
     return world;
   }

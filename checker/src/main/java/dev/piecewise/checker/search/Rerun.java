@@ -4,14 +4,14 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
-import dev.piecewise.checker.step.Allowance;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Crew;
-import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
-import dev.piecewise.checker.world.History;
+import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.checker.world.World;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,20 +19,20 @@ import java.util.Optional;
 
 /** Worlds and trace files of a check, for those who look into a violation after the search. */
 public final class Rerun {
-  private final Session session;
+  private final CheckSession checkSession;
 
-  public Rerun(Check check, Options options, Crew crew) {
-    session = new Session(check, options, crew, new Allowance(options));
+  public Rerun(Check check, Options options, WorkerPool workerPool) {
+    checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));
   }
 
   public World newWorld() {
-    return session.exactWorld(false);
+    return checkSession.exactWorld(false);
   }
 
   /** A world that has taken some steps again, for a search to go on from. */
-  public World resume(History history) {
-    session.limitAcceptor();
-    return session.resume(history, 0, false, true);
+  public World resume(StepHistory stepHistory) {
+    checkSession.limitAcceptor();
+    return checkSession.resume(stepHistory, 0, false, true);
   }
 
   /** The violation that a search of this check found, with the steps that its trace names. */
@@ -45,7 +45,7 @@ public final class Rerun {
     World world = newWorld();
     try {
       for (Trace.Entry entry : trace.entries()) {
-        Optional<Input> input = entry.among(world.possible());
+        Optional<StepInput> input = entry.among(world.possible());
         if (input.isEmpty()) {
           break;
         }
@@ -57,19 +57,19 @@ public final class Rerun {
     }
   }
 
-  /** See {@link Stuck#requireWayOut}. */
+  /** See {@link StuckStateDetector#requireWayOut}. */
   public void requireWayOut(World world, Condition done, int mostStates) {
-    Stuck.requireWayOut(world, done, mostStates);
+    StuckStateDetector.requireWayOut(world, done, mostStates);
   }
 
   /** Leaves out the steps that a violation does not need. */
   public Counterexample shorten(Counterexample found) {
-    return new Shrinker(session, found).shrink();
+    return new Shrinker(checkSession, found).shrink();
   }
 
   /** Writes a trace, however little time is left. */
   public Path write(Counterexample found) {
-    session.allowance.liftTimeLimit();
-    return Evidence.write(session, found.violation, found.steps);
+    checkSession.resourceLimits.liftTimeLimit();
+    return ConfirmedViolation.write(checkSession, found.violation, found.steps);
   }
 }

@@ -2,7 +2,7 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
-import dev.piecewise.checker.world.Ready;
+import dev.piecewise.checker.world.EnabledStep;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -44,10 +44,10 @@ interface Scheduler {
   Weather weather();
 
   /** One of some steps, of which there is at least one. */
-  Ready pick(List<Ready> ready);
+  EnabledStep pick(List<EnabledStep> ready);
 
   /** Whether a remote message that was picked should be lost, whatever the weather. */
-  default boolean drops(Ready message) {
+  default boolean drops(EnabledStep message) {
     return false;
   }
 

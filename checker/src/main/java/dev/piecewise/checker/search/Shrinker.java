@@ -2,13 +2,13 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Found;
-import dev.piecewise.checker.step.GaveUp;
-import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.InFlightMessage;
+import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -33,14 +33,14 @@ final class Shrinker {
 
   private static final int WALKS = 3;
 
-  private final Session session;
+  private final CheckSession checkSession;
   private final long startNanos = System.nanoTime();
   private final boolean audited;
   private Counterexample best;
   private long work;
 
-  Shrinker(Session session, Counterexample found) {
-    this.session = session;
+  Shrinker(CheckSession checkSession, Counterexample found) {
+    this.checkSession = checkSession;
     best = found;
     audited =
         found.violation.kind() == Violation.Kind.NONDETERMINISM
@@ -63,22 +63,23 @@ final class Shrinker {
           end = Math.min(end - chunk, best.steps.size())) {
         List<Step> steps = best.steps;
         attempt(
-            Lists.concat(steps.subList(0, end - chunk), steps.subList(end, steps.size())), loosely);
+            ImmutableLists.concat(steps.subList(0, end - chunk), steps.subList(end, steps.size())),
+            loosely);
       }
     }
   }
 
   private boolean mayGoOn() {
     return work < MOST_STEPS
-        && !session.allowance.isTimeUp()
-        && (session.options.time() == null
+        && !checkSession.resourceLimits.isTimeUp()
+        && (checkSession.options.time() == null
             || System.nanoTime() - startNanos < LONGEST_WHEN_TIMED.toNanos());
   }
 
   private void attempt(List<Step> steps, boolean loosely) {
     work += (1L + steps.size()) * (audited ? 20 : 1);
     try {
-      World world = session.newWorld(audited, session.isModelTooLarge());
+      World world = checkSession.newWorld(audited, checkSession.isModelTooLarge());
       follow(world, steps, loosely);
       if (best.violation.kind() == Violation.Kind.PROGRESS) {
         judge(world, steps, loosely);
@@ -88,7 +89,7 @@ final class Shrinker {
           && found.steps.size() < best.steps.size()) {
         best = found;
       }
-    } catch (GaveUp | Found _) {
+    } catch (SearchInconclusive | ViolationFound _) {
       work += (long) STEPS_PER_STUCK_STATE * MOST_STATES_WHEN_STUCK;
     }
   }
@@ -96,20 +97,21 @@ final class Shrinker {
   /** A short walk turns most candidates down for far less than listing their continuations. */
   private void judge(World world, List<Step> steps, boolean loosely) {
     List<Condition> named =
-        session.check.finishes().stream()
+        checkSession.check.finishes().stream()
             .filter(done -> done.name().equals(best.violation.promise()))
             .toList();
     work += STEPS_TO_SEE_IT_FINISH;
     for (Condition done :
-        new CalmWalk(world, new SplittableRandom(0)).unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
-      World again = session.newWorld(false, session.isModelTooLarge());
+        new FaultFreeRun(world, new SplittableRandom(0))
+            .unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
+      World again = checkSession.newWorld(false, checkSession.isModelTooLarge());
       follow(again, steps, loosely);
-      if (session.check.patience().isEmpty()) {
-        Stuck.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
+      if (checkSession.check.patience().isEmpty()) {
+        StuckStateDetector.requireWayOut(again, done, MOST_STATES_WHEN_STUCK);
       } else {
-        int patience = session.check.patience().getAsInt() / SHARE_OF_PATIENCE;
+        int patience = checkSession.check.patience().getAsInt() / SHARE_OF_PATIENCE;
         work += patience;
-        Progress.requireWithin(again, done, patience, WALKS);
+        LivenessChecker.requireWithin(again, done, patience, WALKS);
       }
     }
   }
@@ -122,18 +124,18 @@ final class Shrinker {
   static void follow(World world, List<Step> steps, boolean loosely) {
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      Input input = world.allows(step.input()) ? step.input() : null;
-      if (input == null && loosely && step.input() instanceof Input.Deliver) {
-        input =
+      StepInput stepInput = world.allows(step.input()) ? step.input() : null;
+      if (stepInput == null && loosely && step.input() instanceof StepInput.Deliver) {
+        stepInput =
             world.possible().stream()
                 .filter(each -> isAlike(each, step.input()))
                 .findFirst()
                 .orElse(null);
       }
-      if (input != null) {
+      if (stepInput != null) {
         boolean crashFollows =
-            index + 1 < steps.size() && steps.get(index + 1).input() instanceof Input.CrashNode;
-        world.take(new Step(input, step.choices(), crashFollows ? step.cut() : Step.WHOLE));
+            index + 1 < steps.size() && steps.get(index + 1).input() instanceof StepInput.CrashNode;
+        world.take(new Step(stepInput, step.choices(), crashFollows ? step.cut() : Step.WHOLE));
       }
     }
     if (world.dyingNode().isPresent()) {
@@ -141,9 +143,9 @@ final class Shrinker {
     }
   }
 
-  private static boolean isAlike(Input one, Input other) {
-    return one instanceof Input.Deliver(Envelope mine)
-        && other instanceof Input.Deliver(Envelope theirs)
+  private static boolean isAlike(StepInput one, StepInput other) {
+    return one instanceof StepInput.Deliver(InFlightMessage mine)
+        && other instanceof StepInput.Deliver(InFlightMessage theirs)
         && mine.to().equals(theirs.to())
         && mine.message().getClass() == theirs.message().getClass();
   }

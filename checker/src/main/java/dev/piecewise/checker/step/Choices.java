@@ -1,6 +1,6 @@
 package dev.piecewise.checker.step;
 
-import dev.piecewise.checker.module.Lists;
+import dev.piecewise.checker.module.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,7 +54,7 @@ public final class Choices {
   public Choices next() {
     for (int at = made.size() - 1; at >= 0; at--) {
       if (made.get(at) + 1 < bounds.get(at)) {
-        return following(Lists.plus(made.subList(0, at), made.get(at) + 1));
+        return following(ImmutableLists.plus(made.subList(0, at), made.get(at) + 1));
       }
     }
     return null;

@@ -9,7 +9,7 @@ import dev.piecewise.checker.value.Values;
  * @param node where it comes from
  * @param part who made it
  */
-public record Emission(Route target, Envelope envelope, int node, int part) {
+public record Emission(AddressOwner target, InFlightMessage envelope, int node, int part) {
   @Override
   public String toString() {
     return envelope == null

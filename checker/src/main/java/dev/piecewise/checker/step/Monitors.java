@@ -5,7 +5,7 @@ import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.value.CannotCopy;
-import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.checker.value.ObjectSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,14 +13,14 @@ import java.util.List;
 public final class Monitors {
   private final List<Monitor> all = new ArrayList<>();
 
-  public Monitors(Wiring wiring) {
-    for (Composition.Watch watch : wiring.watches) {
-      var callback =
-          new Callback(
+  public Monitors(ClosedSystem closedSystem) {
+    for (Composition.Watch watch : closedSystem.watches) {
+      var userCallback =
+          new UserCallback(
               () -> "the factory of the monitor \"" + watch.name() + "\"",
-              () -> wiring.composition.name(watch.scope()));
-      all.add(callback.call(watch.factory()));
-      wiring.vet(all.getLast().getClass(), wiring.composition.name(watch.scope()));
+              () -> closedSystem.composition.name(watch.scope()));
+      all.add(userCallback.call(watch.factory()));
+      closedSystem.vet(all.getLast().getClass(), closedSystem.composition.name(watch.scope()));
     }
   }
 
@@ -28,36 +28,37 @@ public final class Monitors {
     return all;
   }
 
-  public void observe(Wiring wiring, List<Sighting> sightings) {
-    for (Sighting sighting : sightings) {
+  public void observe(ClosedSystem closedSystem, List<ObservedEvent> sightings) {
+    for (ObservedEvent observedEvent : sightings) {
       for (int index = 0; index < all.size(); index++) {
-        if (sighting.isSeenBy(1 << index)) {
-          observe(wiring, index, sighting.event());
+        if (observedEvent.isSeenBy(1 << index)) {
+          observe(closedSystem, index, observedEvent.event());
         }
       }
     }
   }
 
-  private void observe(Wiring wiring, int index, Event event) {
-    Composition.Watch watch = wiring.watches.get(index);
+  private void observe(ClosedSystem closedSystem, int index, Event event) {
+    Composition.Watch watch = closedSystem.watches.get(index);
     try {
-      new Callback(
+      new UserCallback(
               () -> "the monitor \"" + watch.name() + "\"",
-              () -> wiring.composition.name(watch.scope()))
+              () -> closedSystem.composition.name(watch.scope()))
           .run(() -> all.get(index).observe(event));
-    } catch (Found found) {
-      Violation broken = found.violation;
+    } catch (ViolationFound violationFound) {
+      Violation broken = violationFound.violation;
       throw broken.kind() == Violation.Kind.ASSERTION
-          ? new Found(Violation.Kind.MONITOR, broken.promise(), broken.blames(), broken.detail())
-          : found;
+          ? new ViolationFound(
+              Violation.Kind.MONITOR, broken.promise(), broken.blames(), broken.detail())
+          : violationFound;
     }
   }
 
-  public Frozen freeze(Wiring wiring) {
+  public ObjectSnapshot freeze(ClosedSystem closedSystem) {
     try {
-      return Frozen.of(this);
+      return ObjectSnapshot.of(this);
     } catch (CannotCopy e) {
-      throw Found.thrown(e, "a monitor", wiring.subjectName());
+      throw ViolationFound.thrown(e, "a monitor", closedSystem.subjectName());
     }
   }
 }

@@ -12,18 +12,18 @@ import java.util.Map;
 
 /** A {@link View} of either representation of a state. */
 public abstract class StateView implements View {
-  protected final Wiring wiring;
+  protected final ClosedSystem closedSystem;
 
-  protected StateView(Wiring wiring) {
-    this.wiring = wiring;
+  protected StateView(ClosedSystem closedSystem) {
+    this.closedSystem = closedSystem;
   }
 
   protected abstract int localCount();
 
-  protected abstract Local localAt(int index);
+  protected abstract MachineState localAt(int index);
 
   /** Null if nothing was ever there. */
-  protected abstract Local localOf(Route home);
+  protected abstract MachineState localOf(AddressOwner home);
 
   protected abstract Monitors monitors();
 
@@ -59,16 +59,17 @@ public abstract class StateView implements View {
     return local(address).rows(true);
   }
 
-  private Local local(Ref<?> address) {
-    Route route = wiring.route(address);
-    Local local = route == null ? null : localOf(route.home);
-    return local == null ? new Local() : local;
+  private MachineState local(Ref<?> address) {
+    AddressOwner addressOwner = closedSystem.route(address);
+    MachineState machineState = addressOwner == null ? null : localOf(addressOwner.home);
+    return machineState == null ? new MachineState() : machineState;
   }
 
   public void requireInvariants() {
-    for (Condition invariant : wiring.check.invariants()) {
+    for (Condition invariant : closedSystem.check.invariants()) {
       if (!invariant.holds(this)) {
-        throw new Found(Violation.Kind.INVARIANT, invariant.name(), wiring.subjectName(), "");
+        throw new ViolationFound(
+            Violation.Kind.INVARIANT, invariant.name(), closedSystem.subjectName(), "");
       }
     }
   }

@@ -7,10 +7,10 @@ import java.util.List;
  *
  * @param cut how many sends and creations happen before a crash cuts the handler, or {@link #WHOLE}
  */
-public record Step(Input input, List<Integer> choices, int cut) {
+public record Step(StepInput input, List<Integer> choices, int cut) {
   public static final int WHOLE = -1;
 
-  public Step(Input input) {
+  public Step(StepInput input) {
     this(input, List.of(), WHOLE);
   }
 }

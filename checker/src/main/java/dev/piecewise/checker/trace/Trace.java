@@ -1,9 +1,9 @@
 package dev.piecewise.checker.trace;
 
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Reaction;
+import dev.piecewise.checker.step.HandlerEffects;
+import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,11 +43,11 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
   /** One step, and what its handler did. */
   public record Entry(String input, List<Integer> choices, int cut, List<String> effects) {
     /** The reaction is null if there was no handler, or it did not return. */
-    public static Entry of(Step step, Reaction reaction) {
+    public static Entry of(Step step, HandlerEffects handlerEffects) {
       var effects = new ArrayList<String>();
-      if (reaction != null) {
-        effects.addAll(reaction.notes);
-        reaction.emissions.stream()
+      if (handlerEffects != null) {
+        effects.addAll(handlerEffects.notes);
+        handlerEffects.emissions.stream()
             .limit(step.cut() == Step.WHOLE ? Long.MAX_VALUE : step.cut())
             .forEach(each -> effects.add(oneLine(each)));
       }
@@ -59,11 +59,11 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     }
 
     /** What to call an input, given all that were possible. Different ones may print alike. */
-    public static String nameOf(Input input, List<Input> possible) {
-      String text = oneLine(input);
-      var namesakes = new ArrayList<Input>();
-      for (Input each : possible) {
-        if (each.getClass() == input.getClass()
+    public static String nameOf(StepInput stepInput, List<StepInput> possible) {
+      String text = oneLine(stepInput);
+      var namesakes = new ArrayList<StepInput>();
+      for (StepInput each : possible) {
+        if (each.getClass() == stepInput.getClass()
             && mayBeCalled(each, text)
             && namesakes.stream().noneMatch(each::isExactly)
             && oneLine(each).equals(text)) {
@@ -72,14 +72,14 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
       }
       int rank =
           IntStream.range(0, namesakes.size())
-              .filter(at -> namesakes.get(at).isExactly(input))
+              .filter(at -> namesakes.get(at).isExactly(stepInput))
               .findFirst()
-              .orElse(namesakes.indexOf(input));
+              .orElse(namesakes.indexOf(stepInput));
       return rank > 0 ? text + " (namesake " + rank + ")" : text;
     }
 
     /** The input that this entry names, if it is possible. */
-    public Optional<Input> among(List<Input> possible) {
+    public Optional<StepInput> among(List<StepInput> possible) {
       return possible.stream()
           .filter(each -> mayBeCalled(each, input))
           .filter(each -> input.startsWith(nameOf(each, List.of())))
@@ -88,18 +88,20 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     }
 
     /** Far cheaper than to print a message, and in a large system thousands are possible. */
-    private static boolean mayBeCalled(Input input, String name) {
-      return switch (input) {
-        case Input.Deliver(var envelope) -> name.startsWith("deliver ") && mayBeIn(envelope, name);
-        case Input.Duplicate(var envelope) ->
-            name.startsWith("deliver a") && mayBeIn(envelope, name);
-        case Input.Lose(var envelope) -> name.startsWith("lose ") && mayBeIn(envelope, name);
+    private static boolean mayBeCalled(StepInput stepInput, String name) {
+      return switch (stepInput) {
+        case StepInput.Deliver(var inFlightMessage) ->
+            name.startsWith("deliver ") && mayBeIn(inFlightMessage, name);
+        case StepInput.Duplicate(var inFlightMessage) ->
+            name.startsWith("deliver a") && mayBeIn(inFlightMessage, name);
+        case StepInput.Lose(var inFlightMessage) ->
+            name.startsWith("lose ") && mayBeIn(inFlightMessage, name);
         default -> true;
       };
     }
 
-    private static boolean mayBeIn(Envelope envelope, String name) {
-      return name.contains(oneLine(envelope.to()));
+    private static boolean mayBeIn(InFlightMessage inFlightMessage, String name) {
+      return name.contains(oneLine(inFlightMessage.to()));
     }
 
     public Entry named(String name) {

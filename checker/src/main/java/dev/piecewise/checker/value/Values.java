@@ -53,8 +53,8 @@ public final class Values {
     if (object == null || !seen.computeIfAbsent(object, _ -> new HashSet<>()).add(holder)) {
       return;
     }
-    Shape shape = Shape.of(object);
-    if (Unordered.isUnruly(object, shape)) {
+    ClassLayout classLayout = ClassLayout.of(object);
+    if (UnorderedCollections.isUnruly(object, classLayout)) {
       visitor.accept(holder, nested);
     }
     Stream<?> elements =
@@ -66,9 +66,10 @@ public final class Values {
           default -> Stream.empty();
         };
     elements.forEach(each -> forEachUnordered(each, holder, true, seen, visitor));
-    Field[] fields = object instanceof Enum<?> constant ? Shape.fieldsOf(constant) : shape.fields;
+    Field[] fields =
+        object instanceof Enum<?> constant ? ClassLayout.fieldsOf(constant) : classLayout.fields;
     for (Field field : fields) {
-      forEachUnordered(Shape.get(object, field), field, false, seen, visitor);
+      forEachUnordered(ClassLayout.get(object, field), field, false, seen, visitor);
     }
   }
 
@@ -81,20 +82,20 @@ public final class Values {
     if (value == null) {
       return null;
     }
-    Shape shape = Shape.of(value);
-    if (shape.flat) {
+    ClassLayout classLayout = ClassLayout.of(value);
+    if (classLayout.flat) {
       return null;
     }
     boolean immutable =
-        switch (shape.kind) {
+        switch (classLayout.kind) {
           case RECORD, OPTIONAL, FIXED_LIST -> true;
           case FIXED_SET, FIXED_MAP -> allowUnordered;
           default -> false;
         };
     if (!immutable) {
-      return shape.type;
+      return classLayout.type;
     }
-    for (Object part : parts(value, shape)) {
+    for (Object part : parts(value, classLayout)) {
       Class<?> found = obstacle(part, allowUnordered);
       if (found != null) {
         return found;
@@ -104,11 +105,11 @@ public final class Values {
   }
 
   /** The parts of an immutable object, in a fixed order. A map's keys and values alternate. */
-  static List<?> parts(Object value, Shape shape) {
-    return switch (shape.kind) {
+  static List<?> parts(Object value, ClassLayout classLayout) {
+    return switch (classLayout.kind) {
       case RECORD, LAMBDA -> {
-        var fields = new Object[shape.fields.length];
-        Arrays.setAll(fields, index -> shape.get(value, index));
+        var fields = new Object[classLayout.fields.length];
+        Arrays.setAll(fields, index -> classLayout.get(value, index));
         yield Arrays.asList(fields);
       }
       case OPTIONAL -> ((Optional<?>) value).stream().toList();
@@ -152,7 +153,7 @@ public final class Values {
     for (int at = 0; at < left.size(); at++) {
       Object one = left.get(at);
       Object other = right.get(at);
-      if (isSame(one, other) || one instanceof Frozen.Open || Shape.of(one).flat) {
+      if (isSame(one, other) || one instanceof ObjectSnapshot.Open || ClassLayout.of(one).flat) {
         continue;
       }
       if ((one instanceof Collection<?> || one instanceof Map<?, ?>)
@@ -160,7 +161,7 @@ public final class Values {
               || isFromCollections(one) != isFromCollections(other))) {
         return false;
       }
-      if (!areEquallyStrict(parts(one, Shape.of(one)), parts(other, Shape.of(other)))) {
+      if (!areEquallyStrict(parts(one, ClassLayout.of(one)), parts(other, ClassLayout.of(other)))) {
         return false;
       }
     }
@@ -173,26 +174,30 @@ public final class Values {
 
   /** The reverse of {@link #parts}. Sets and maps iterate backwards if asked to. */
   static Object assemble(
-      Shape.Kind kind, Shape shape, List<Object> parts, boolean toleratesNull, boolean backwards) {
+      ClassLayout.Kind kind,
+      ClassLayout classLayout,
+      List<Object> parts,
+      boolean toleratesNull,
+      boolean backwards) {
     if (toleratesNull) {
       return tolerant(kind, parts);
     }
     return switch (kind) {
-      case RECORD, LAMBDA -> shape.construct(parts.toArray());
+      case RECORD, LAMBDA -> classLayout.construct(parts.toArray());
       case OPTIONAL -> parts.stream().findFirst();
       case FIXED_LIST -> List.copyOf(parts);
-      case FIXED_SET -> new Unordered.FixedSet(backwards ? parts.reversed() : parts);
+      case FIXED_SET -> new UnorderedCollections.FixedSet(backwards ? parts.reversed() : parts);
       case FIXED_MAP -> {
         var map = new LinkedHashMap<>();
         fill(map, parts, backwards);
-        yield new Unordered.FixedMap(map);
+        yield new UnorderedCollections.FixedMap(map);
       }
       default -> throw new IllegalArgumentException(kind + " is not assembled from parts");
     };
   }
 
   /** Such sets and maps have at most one entry, so they need no stand-in. */
-  private static Object tolerant(Shape.Kind kind, List<Object> parts) {
+  private static Object tolerant(ClassLayout.Kind kind, List<Object> parts) {
     return switch (kind) {
       case FIXED_SET ->
           parts.isEmpty() ? Collections.emptySet() : Collections.singleton(parts.getFirst());
@@ -223,21 +228,23 @@ public final class Values {
     if (left == null || right == null) {
       return Boolean.compare(left != null, right != null);
     }
-    Shape shape = Shape.of(left);
-    Shape other = Shape.of(right);
-    if (shape.kind != other.kind) {
-      return shape.kind.compareTo(other.kind);
+    ClassLayout classLayout = ClassLayout.of(left);
+    ClassLayout other = ClassLayout.of(right);
+    if (classLayout.kind != other.kind) {
+      return classLayout.kind.compareTo(other.kind);
     }
-    if (shape != other && (shape.kind == Shape.Kind.ATOM || shape.kind == Shape.Kind.RECORD)) {
-      return shape.type.getName().compareTo(other.type.getName());
+    if (classLayout != other
+        && (classLayout.kind == ClassLayout.Kind.ATOM
+            || classLayout.kind == ClassLayout.Kind.RECORD)) {
+      return classLayout.type.getName().compareTo(other.type.getName());
     }
-    if (shape.kind == Shape.Kind.ATOM) {
+    if (classLayout.kind == ClassLayout.Kind.ATOM) {
       return left instanceof Comparable<?> comparable
           ? ((Comparable<Object>) comparable).compareTo(right)
           : left.toString().compareTo(right.toString());
     }
     return Arrays.compare(
-        parts(left, shape).toArray(), parts(right, other).toArray(), Values::compare);
+        parts(left, classLayout).toArray(), parts(right, other).toArray(), Values::compare);
   }
 
   /** One line that is the same in every JVM, whatever the value's own {@code toString} does. */
@@ -254,17 +261,17 @@ public final class Values {
     } else if (value instanceof Enum<?> constant) {
       return constant.name();
     }
-    Shape shape = Shape.of(value);
-    List<String> parts = parts(value, shape).stream().map(Values::render).toList();
-    return switch (shape.kind) {
+    ClassLayout classLayout = ClassLayout.of(value);
+    List<String> parts = parts(value, classLayout).stream().map(Values::render).toList();
+    return switch (classLayout.kind) {
       case ATOM -> value.toString();
       case RECORD ->
-          shape.type.getSimpleName()
+          classLayout.type.getSimpleName()
               + (parts.isEmpty()
                   ? ""
                   : join(
                       parts.size(),
-                      at -> shape.fields[at].getName() + "=" + parts.get(at),
+                      at -> classLayout.fields[at].getName() + "=" + parts.get(at),
                       "(",
                       ")"));
       case OPTIONAL -> parts.isEmpty() ? "none" : parts.getFirst();
@@ -272,7 +279,7 @@ public final class Values {
       case FIXED_SET -> join(parts.size(), parts::get, "{", "}");
       case FIXED_MAP ->
           join(parts.size() / 2, at -> parts.get(2 * at) + ": " + parts.get(2 * at + 1), "{", "}");
-      default -> "<" + shape.type.getSimpleName() + ">";
+      default -> "<" + classLayout.type.getSimpleName() + ">";
     };
   }
 
@@ -281,17 +288,20 @@ public final class Values {
     if (value instanceof Enum<?> || value instanceof Boolean || value instanceof String) {
       return render(value);
     }
-    Shape shape = Shape.of(value);
+    ClassLayout classLayout = ClassLayout.of(value);
     var variants = new StringJoiner(", ", "(", ")").setEmptyValue("");
-    for (int at = 0; shape.kind == Shape.Kind.RECORD && at < shape.fields.length; at++) {
-      Class<?> type = shape.fields[at].getType();
-      Object part = shape.get(value, at);
+    for (int at = 0;
+        classLayout.kind == ClassLayout.Kind.RECORD && at < classLayout.fields.length;
+        at++) {
+      Class<?> type = classLayout.fields[at].getType();
+      Object part = classLayout.get(value, at);
       if (part != null && (type.isSealed() || type.isEnum() || type == boolean.class)) {
         variants.add(
-            (type == boolean.class ? shape.fields[at].getName() + "=" : "") + variantOf(part));
+            (type == boolean.class ? classLayout.fields[at].getName() + "=" : "")
+                + variantOf(part));
       }
     }
-    return shape.type.getSimpleName() + variants;
+    return classLayout.type.getSimpleName() + variants;
   }
 
   private static String join(int count, IntFunction<String> part, String open, String close) {
@@ -303,7 +313,7 @@ public final class Values {
     if (value instanceof Ref<?> ref) {
       visitor.accept(ref);
     } else if (value != null) {
-      parts(value, Shape.of(value)).forEach(part -> forEachRef(part, visitor));
+      parts(value, ClassLayout.of(value)).forEach(part -> forEachRef(part, visitor));
     }
   }
 
@@ -311,12 +321,12 @@ public final class Values {
   public static Object replaceRefs(Object value, UnaryOperator<Ref<?>> replacement) {
     if (value instanceof Ref<?> ref) {
       return replacement.apply(ref);
-    } else if (value == null || Shape.of(value).kind == Shape.Kind.ATOM) {
+    } else if (value == null || ClassLayout.of(value).kind == ClassLayout.Kind.ATOM) {
       return value;
     }
-    Shape shape = Shape.of(value);
+    ClassLayout classLayout = ClassLayout.of(value);
     var parts = new ArrayList<>();
-    parts(value, shape).forEach(part -> parts.add(replaceRefs(part, replacement)));
-    return assemble(shape.kind, shape, parts, toleratesNull(value), false);
+    parts(value, classLayout).forEach(part -> parts.add(replaceRefs(part, replacement)));
+    return assemble(classLayout.kind, classLayout, parts, toleratesNull(value), false);
   }
 }

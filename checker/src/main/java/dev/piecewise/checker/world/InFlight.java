@@ -2,17 +2,17 @@ package dev.piecewise.checker.world;
 
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.Emission;
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Input;
+import dev.piecewise.checker.step.InFlightMessage;
+import dev.piecewise.checker.step.StepInput;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The messages of a {@link World}, oldest first. */
 final class InFlight {
-  final List<Ready> all = new ArrayList<>();
+  final List<EnabledStep> all = new ArrayList<>();
 
   /** Remote messages that are in flight no more because they were delivered. */
-  final List<Delivered> delivered = new ArrayList<>();
+  final List<DeliveredMessage> delivered = new ArrayList<>();
 
   private final boolean sticky;
   private int remoteCount;
@@ -36,7 +36,7 @@ final class InFlight {
   }
 
   /** Puts a message back, as if a copy had been in flight ever since. */
-  Ready revive(Delivered old) {
+  EnabledStep revive(DeliveredMessage old) {
     delivered.remove(old);
     all.add(old.message().copy());
     remoteCount++;
@@ -49,13 +49,18 @@ final class InFlight {
   }
 
   void post(Emission emission, int step) {
-    Envelope envelope = emission.envelope();
+    InFlightMessage inFlightMessage = emission.envelope();
     var message =
-        new Ready(new Input.Deliver(envelope), emission.target(), emission.node(), emission.part());
+        new EnabledStep(
+            new StepInput.Deliver(inFlightMessage),
+            emission.target(),
+            emission.node(),
+            emission.part());
     message.sentAt = step;
-    if (!envelope.isRemote()) {
+    if (!inFlightMessage.isRemote()) {
       message.queuedBehind = firstOnLink(message) != null;
-    } else if (sticky && all.stream().anyMatch(other -> other.envelope().isExactly(envelope))) {
+    } else if (sticky
+        && all.stream().anyMatch(other -> other.envelope().isExactly(inFlightMessage))) {
       return;
     } else {
       mostRemote = Math.max(mostRemote, ++remoteCount);
@@ -65,20 +70,24 @@ final class InFlight {
 
   /** An equal message, or null. One that is exactly alike is preferred, if it is not queued. */
   @SuppressWarnings("ReferenceEquality") // Schedulers pass the very object, and equality is slow.
-  Ready find(Envelope envelope) {
-    for (Ready message : all) {
-      if (message.envelope() == envelope) {
+  EnabledStep find(InFlightMessage inFlightMessage) {
+    for (EnabledStep message : all) {
+      if (message.envelope() == inFlightMessage) {
         return message;
       }
     }
     return all.stream()
-        .filter(message -> !message.queuedBehind && message.envelope().isExactly(envelope))
+        .filter(message -> !message.queuedBehind && message.envelope().isExactly(inFlightMessage))
         .findFirst()
-        .or(() -> all.stream().filter(message -> message.envelope().equals(envelope)).findFirst())
+        .or(
+            () ->
+                all.stream()
+                    .filter(message -> message.envelope().equals(inFlightMessage))
+                    .findFirst())
         .orElse(null);
   }
 
-  void consume(Ready message) {
+  void consume(EnabledStep message) {
     if (message.isRemoteMessage()) {
       if (!sticky) {
         all.remove(message);
@@ -87,7 +96,7 @@ final class InFlight {
       return;
     }
     all.remove(message);
-    Ready next = firstOnLink(message);
+    EnabledStep next = firstOnLink(message);
     if (next != null) {
       next.queuedBehind = false;
     }
@@ -97,8 +106,8 @@ final class InFlight {
     all.removeIf(message -> !message.isRemoteMessage() && message.fromNode == node);
   }
 
-  private Ready firstOnLink(Ready like) {
-    for (Ready message : all) {
+  private EnabledStep firstOnLink(EnabledStep like) {
+    for (EnabledStep message : all) {
       if (message.target == like.target && like.envelope().sharesLinkWith(message.envelope())) {
         return message;
       }

@@ -3,25 +3,25 @@ package dev.piecewise.checker.world;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.step.Activation;
-import dev.piecewise.checker.step.Audit;
+import dev.piecewise.checker.step.AddressOwner;
 import dev.piecewise.checker.step.Choices;
+import dev.piecewise.checker.step.ClosedSystem;
 import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.DeterminismCheck;
 import dev.piecewise.checker.step.Emission;
-import dev.piecewise.checker.step.Envelope;
-import dev.piecewise.checker.step.Explanation;
-import dev.piecewise.checker.step.Found;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Local;
+import dev.piecewise.checker.step.HandlerEffects;
+import dev.piecewise.checker.step.HandlerRun;
+import dev.piecewise.checker.step.InFlightMessage;
+import dev.piecewise.checker.step.MachineState;
 import dev.piecewise.checker.step.Monitors;
-import dev.piecewise.checker.step.Reaction;
-import dev.piecewise.checker.step.Route;
-import dev.piecewise.checker.step.Sighting;
+import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.RefinementState;
+import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.StateView;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.step.Wiring;
-import dev.piecewise.checker.step.Worker;
-import dev.piecewise.checker.value.Frozen;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,35 +46,35 @@ public final class World extends StateView {
   private static final int NO_NODE = Integer.MIN_VALUE;
 
   private static final class Resident {
-    final Route home;
-    Local local;
-    final List<Ready> own = new ArrayList<>();
+    final AddressOwner home;
+    MachineState machineState;
+    final List<EnabledStep> own = new ArrayList<>();
     int lastQuestion;
 
     /** How each of its timers was last set. No state depends on that. */
-    final Map<Object, Reaction.Timer> timers = new HashMap<>();
+    final Map<Object, HandlerEffects.Timer> timers = new HashMap<>();
 
-    Resident(Route home, Local local) {
+    Resident(AddressOwner home, MachineState machineState) {
       this.home = home;
-      this.local = local;
+      this.machineState = machineState;
     }
   }
 
   private final boolean audited;
   private final List<Resident> residents = new ArrayList<>();
-  private final IdentityHashMap<Route, Resident> byHome = new IdentityHashMap<>();
+  private final IdentityHashMap<AddressOwner, Resident> byHome = new IdentityHashMap<>();
   private final InFlight inFlight;
   private final Set<Integer> gone = new HashSet<>();
   private final Map<Integer, Integer> lastCrashes = new HashMap<>();
   private final int[] spent = new int[Limit.values().length];
-  private final List<Sighting> unobserved = new ArrayList<>();
+  private final List<ObservedEvent> unobserved = new ArrayList<>();
   private Monitors monitors;
-  private Explanation explanation;
-  private History history = History.EMPTY;
-  private Reaction reaction;
+  private RefinementState refinementState;
+  private StepHistory stepHistory = StepHistory.EMPTY;
+  private HandlerEffects handlerEffects;
 
   /** The input of a step that is under way and not yet in the history, and its choices. */
-  private Input taking;
+  private StepInput taking;
 
   private Choices choosing;
   private int dyingNode = NO_NODE;
@@ -89,35 +89,35 @@ public final class World extends StateView {
    * @param start gives null unless refinement is checked
    * @param audited whether each handler is tested for determinism, which is many times slower
    */
-  public World(Wiring wiring, Supplier<Explanation> start, boolean audited) {
-    super(wiring);
+  public World(ClosedSystem closedSystem, Supplier<RefinementState> start, boolean audited) {
+    super(closedSystem);
     this.audited = audited;
-    inFlight = new InFlight(wiring.check.faults().network());
-    Worker.whereabouts(this::stepsEndingIn);
+    inFlight = new InFlight(closedSystem.check.faults().network());
+    SearchWorker.whereabouts(this::stepsEndingIn);
     try {
-      wiring.vetPredicates();
-      monitors = new Monitors(wiring);
-      wiring.roots.forEach(home -> changed(resident(home)));
-      explanation = start.get();
+      closedSystem.vetPredicates();
+      monitors = new Monitors(closedSystem);
+      closedSystem.roots.forEach(home -> changed(resident(home)));
+      refinementState = start.get();
       observe();
-    } catch (Found found) {
-      throw new Counterexample(found.violation, List.of());
+    } catch (ViolationFound violationFound) {
+      throw new Counterexample(violationFound.violation, List.of());
     }
   }
 
-  private World(World original, List<Frozen> locals, Frozen frozenMonitors) {
-    super(original.wiring);
+  private World(World original, List<ObjectSnapshot> locals, ObjectSnapshot frozenMonitors) {
+    super(original.closedSystem);
     audited = false;
     inFlight = new InFlight(original.inFlight);
     gone.addAll(original.gone);
     lastCrashes.putAll(original.lastCrashes);
     System.arraycopy(original.spent, 0, spent, 0, spent.length);
     monitors = (Monitors) frozenMonitors.thaw();
-    explanation = original.explanation;
-    history = original.history;
-    Worker.whereabouts(this::stepsEndingIn);
+    refinementState = original.refinementState;
+    stepHistory = original.stepHistory;
+    SearchWorker.whereabouts(this::stepsEndingIn);
     for (Resident theirs : original.residents) {
-      var resident = new Resident(theirs.home, (Local) locals.get(residents.size()).thaw());
+      var resident = new Resident(theirs.home, (MachineState) locals.get(residents.size()).thaw());
       resident.timers.putAll(theirs.timers);
       resident.lastQuestion = theirs.lastQuestion;
       byHome.put(resident.home, resident);
@@ -128,16 +128,16 @@ public final class World extends StateView {
 
   /** Makes worlds that go on from here, without audit. This one must take no more steps. */
   public Supplier<World> copies() {
-    List<Frozen> locals =
-        residents.stream().map(each -> each.local.freeze(wiring, each.home)).toList();
-    Frozen frozenMonitors = monitors.freeze(wiring);
+    List<ObjectSnapshot> locals =
+        residents.stream().map(each -> each.machineState.freeze(closedSystem, each.home)).toList();
+    ObjectSnapshot frozenMonitors = monitors.freeze(closedSystem);
     return () -> new World(this, locals, frozenMonitors);
   }
 
   private List<Step> stepsEndingIn(Step step) {
     Step last =
         step == null && taking != null ? new Step(taking, choosing.made(), Step.WHOLE) : step;
-    return (last == null ? history : history.then(last)).steps();
+    return (last == null ? stepHistory : stepHistory.then(last)).steps();
   }
 
   /** Saves time in a search that can afford to overlook a violation which soon passes. */
@@ -146,7 +146,7 @@ public final class World extends StateView {
   }
 
   /** The messages that a lossy network could have duplicated, and did not. */
-  public List<Delivered> delivered() {
+  public List<DeliveredMessage> delivered() {
     return inFlight.delivered;
   }
 
@@ -154,8 +154,8 @@ public final class World extends StateView {
    * Rewrites the run so that a delivery left a copy in flight, which has waited until now. A search
    * can so pick a late copy when it would matter, instead of guessing long before.
    */
-  public Ready echo(Delivered old) {
-    history = history.duplicating(old.step());
+  public EnabledStep echo(DeliveredMessage old) {
+    stepHistory = stepHistory.duplicating(old.step());
     spent[Limit.DUPLICATES.ordinal()]++;
     return inFlight.revive(old);
   }
@@ -170,25 +170,25 @@ public final class World extends StateView {
     return lastCrashes.getOrDefault(node, -1);
   }
 
-  public Reaction.Timer timerOf(Ready timer) {
-    return byHome.get(timer.target).timers.get(((Input.Remind) timer.input).reminder());
+  public HandlerEffects.Timer timerOf(EnabledStep timer) {
+    return byHome.get(timer.target).timers.get(((StepInput.Remind) timer.stepInput).reminder());
   }
 
-  public Wiring wiring() {
-    return wiring;
+  public ClosedSystem wiring() {
+    return closedSystem;
   }
 
-  public History history() {
-    return history;
+  public StepHistory history() {
+    return stepHistory;
   }
 
   /** What the last step's handler did, or null if it had none or it threw. */
-  public Reaction lastReaction() {
-    return reaction;
+  public HandlerEffects lastReaction() {
+    return handlerEffects;
   }
 
-  public Explanation explanation() {
-    return explanation;
+  public RefinementState explanation() {
+    return refinementState;
   }
 
   public int spent(Limit limit) {
@@ -212,48 +212,50 @@ public final class World extends StateView {
     return dyingNode == NO_NODE ? OptionalInt.empty() : OptionalInt.of(dyingNode);
   }
 
-  public void forEachLocal(BiConsumer<Route, Local> visitor) {
-    residents.forEach(resident -> visitor.accept(resident.home, resident.local));
+  public void forEachLocal(BiConsumer<AddressOwner, MachineState> visitor) {
+    residents.forEach(resident -> visitor.accept(resident.home, resident.machineState));
   }
 
-  public List<Envelope> inFlightInOrder() {
-    return inFlight.all.stream().map(Ready::envelope).toList();
+  public List<InFlightMessage> inFlightInOrder() {
+    return inFlight.all.stream().map(EnabledStep::envelope).toList();
   }
 
   /** Fills a list with the machines' own steps and the deliveries that are possible now. */
-  public void ready(List<Ready> ready) {
+  public void ready(List<EnabledStep> ready) {
     ready.clear();
     for (Resident resident : residents) {
-      for (Ready own : resident.own) {
+      for (EnabledStep own : resident.own) {
         ready.add(own);
       }
     }
-    for (Ready message : inFlight.all) {
+    for (EnabledStep message : inFlight.all) {
       Resident target = message.queuedBehind ? null : byHome.get(message.target.home);
-      if (!message.queuedBehind && (target == null || !target.local.awaitsStart())) {
+      if (!message.queuedBehind && (target == null || !target.machineState.awaitsStart())) {
         ready.add(message);
       }
     }
-    if (wiring.check.isPrompt() && !allHold(wiring.check.readiness())) {
+    if (closedSystem.check.isPrompt() && !allHold(closedSystem.check.readiness())) {
       ready.removeIf(
-          each -> each.input instanceof Input.Act act && act.urgency() == Input.Urgency.MAY);
+          each ->
+              each.stepInput instanceof StepInput.Act act
+                  && act.urgency() == StepInput.Urgency.MAY);
     }
   }
 
   /** Every input that is possible now, faults included. */
-  public List<Input> possible() {
-    var inputs = new ArrayList<Input>();
+  public List<StepInput> possible() {
+    var inputs = new ArrayList<StepInput>();
     if (dyingNode == NO_NODE) {
-      var ready = new ArrayList<Ready>();
+      var ready = new ArrayList<EnabledStep>();
       ready(ready);
-      ready.forEach(each -> inputs.add(each.input));
-      if (wiring.check.faults().network() == Faults.Network.LOSSY) {
+      ready.forEach(each -> inputs.add(each.stepInput));
+      if (closedSystem.check.faults().network() == Faults.Network.LOSSY) {
         ready.stream()
-            .filter(Ready::isRemoteMessage)
-            .forEach(each -> inputs.add(new Input.Duplicate(each.envelope())));
+            .filter(EnabledStep::isRemoteMessage)
+            .forEach(each -> inputs.add(new StepInput.Duplicate(each.envelope())));
         inFlight.all.stream()
-            .filter(Ready::isRemoteMessage)
-            .forEach(each -> inputs.add(new Input.Lose(each.envelope())));
+            .filter(EnabledStep::isRemoteMessage)
+            .forEach(each -> inputs.add(new StepInput.Lose(each.envelope())));
       }
     }
     crashes(dyingNode == NO_NODE ? mayDamage() : cutMayDamage)
@@ -263,29 +265,30 @@ public final class World extends StateView {
   }
 
   /** Whether an input is among {@link #possible}. */
-  public boolean allows(Input input) {
-    if (dyingNode != NO_NODE || !(input instanceof Input.Deliver || input.machine() != null)) {
-      return possible().contains(input);
+  public boolean allows(StepInput stepInput) {
+    if (dyingNode != NO_NODE
+        || !(stepInput instanceof StepInput.Deliver || stepInput.machine() != null)) {
+      return possible().contains(stepInput);
     }
-    var ready = new ArrayList<Ready>();
+    var ready = new ArrayList<EnabledStep>();
     ready(ready);
-    return ready.stream().anyMatch(each -> each.input.equals(input));
+    return ready.stream().anyMatch(each -> each.stepInput.equals(stepInput));
   }
 
-  private Stream<Input.CrashNode> crashes(boolean damaging) {
-    return wiring.crashes.stream()
+  private Stream<StepInput.CrashNode> crashes(boolean damaging) {
+    return closedSystem.crashes.stream()
         .filter(crash -> !isGone(crash.node()) && (damaging || !crash.crash().damagesDisk()));
   }
 
   /** A guard is an assumption and no mere bound, so shortened and replayed runs keep it too. */
   private boolean mayDamage() {
-    return allHold(wiring.check.damageGuards());
+    return allHold(closedSystem.check.damageGuards());
   }
 
   private boolean allHold(List<Condition> guards) {
     try {
       return firstFalse(guards) == null;
-    } catch (Found _) {
+    } catch (ViolationFound _) {
       return false;
     }
   }
@@ -295,106 +298,118 @@ public final class World extends StateView {
   }
 
   /** Takes a possible step. A cut is ignored if it is past the end, or its node cannot crash. */
-  public void take(Input input, Choices choices, int cut) {
-    History before = history;
-    reaction = null;
+  public void take(StepInput stepInput, Choices choices, int cut) {
+    StepHistory before = stepHistory;
+    handlerEffects = null;
     cutMayDamage = cut != Step.WHOLE && mayDamage();
-    Ready message =
-        switch (input) {
-          case Input.Deliver(Envelope envelope) -> inFlight.find(envelope);
-          case Input.Duplicate(Envelope envelope) -> inFlight.find(envelope);
-          case Input.Lose(Envelope envelope) -> inFlight.find(envelope);
+    EnabledStep message =
+        switch (stepInput) {
+          case StepInput.Deliver(InFlightMessage inFlightMessage) -> inFlight.find(inFlightMessage);
+          case StepInput.Duplicate(InFlightMessage inFlightMessage) ->
+              inFlight.find(inFlightMessage);
+          case StepInput.Lose(InFlightMessage inFlightMessage) -> inFlight.find(inFlightMessage);
           default -> null;
         };
-    if (input.cost() != null) {
-      spent[input.cost().ordinal()]++;
+    if (stepInput.cost() != null) {
+      spent[stepInput.cost().ordinal()]++;
     }
     choosing = choices;
-    taking = input;
+    taking = stepInput;
     try {
-      switch (input) {
-        case Input.Lose _ -> inFlight.consume(message);
-        case Input.CrashNode crash -> crash(crash, choices);
-        default -> handle(input, message, choices);
+      switch (stepInput) {
+        case StepInput.Lose _ -> inFlight.consume(message);
+        case StepInput.CrashNode crash -> crash(crash, choices);
+        default -> handle(stepInput, message, choices);
       }
-      int made = reaction == null ? Step.WHOLE : cutAt(cut);
-      history = history.then(new Step(input, choices.made(), made));
+      int made = handlerEffects == null ? Step.WHOLE : cutAt(cut);
+      stepHistory = stepHistory.then(new Step(stepInput, choices.made(), made));
       taking = null;
-      if (reaction != null) {
+      if (handlerEffects != null) {
         emit(made);
       }
       if (dyingNode == NO_NODE) {
         observe();
       }
-    } catch (Found found) {
-      history =
-          history == before ? history.then(new Step(input, choices.made(), Step.WHOLE)) : history;
-      boolean ofSender = found.ofSender && message != null;
+    } catch (ViolationFound violationFound) {
+      stepHistory =
+          stepHistory == before
+              ? stepHistory.then(new Step(stepInput, choices.made(), Step.WHOLE))
+              : stepHistory;
+      boolean ofSender = violationFound.ofSender && message != null;
       throw new Counterexample(
-          ofSender ? found.violation.blaming(wiring.nameOf(message.sender)) : found.violation,
-          history.steps());
+          ofSender
+              ? violationFound.violation.blaming(closedSystem.nameOf(message.sender))
+              : violationFound.violation,
+          stepHistory.steps());
     }
   }
 
-  private void handle(Input input, Ready message, Choices choices) {
+  private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
     Resident resident =
-        resident(message != null ? message.target.home : wiring.route(input.machine()));
+        resident(message != null ? message.target.home : closedSystem.route(stepInput.machine()));
     if (message != null) {
-      see(wiring.sightingOf(message.target, message.envelope()));
-      if (input instanceof Input.Deliver) {
+      see(closedSystem.sightingOf(message.target, message.envelope()));
+      if (stepInput instanceof StepInput.Deliver) {
         inFlight.consume(message);
         if (message.isRemoteMessage()) {
-          inFlight.delivered.add(new Delivered(message, history.length(), resident.lastQuestion));
+          inFlight.delivered.add(
+              new DeliveredMessage(message, stepHistory.length(), resident.lastQuestion));
         }
       }
     }
     if (audited) {
-      Audit audit =
-          Audit.run(
-              wiring, resident.home, resident.local.freeze(wiring, resident.home), input, choices);
-      resident.local = audit.after();
-      reaction = audit.reaction();
+      DeterminismCheck determinismCheck =
+          DeterminismCheck.run(
+              closedSystem,
+              resident.home,
+              resident.machineState.freeze(closedSystem, resident.home),
+              stepInput,
+              choices);
+      resident.machineState = determinismCheck.after();
+      handlerEffects = determinismCheck.reaction();
     } else {
-      reaction = Activation.run(wiring, resident.home, resident.local, input, choices, false);
+      handlerEffects =
+          HandlerRun.run(
+              closedSystem, resident.home, resident.machineState, stepInput, choices, false);
     }
-    Envelope asked = reaction.lastRemote();
+    InFlightMessage asked = handlerEffects.lastRemote();
     if (asked != null) {
-      resident.lastQuestion = Delivered.questionOf(asked);
+      resident.lastQuestion = DeliveredMessage.questionOf(asked);
     }
-    reaction.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
+    handlerEffects.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
     changed(resident);
   }
 
   private int cutAt(int wanted) {
-    if (wanted == Step.WHOLE || wanted >= reaction.emissions.size()) {
+    if (wanted == Step.WHOLE || wanted >= handlerEffects.emissions.size()) {
       return Step.WHOLE;
     }
-    int node = reaction.emissions.get(wanted).node();
+    int node = handlerEffects.emissions.get(wanted).node();
     return crashes(cutMayDamage).anyMatch(crash -> crash.node() == node) ? wanted : Step.WHOLE;
   }
 
   private void emit(int cut) {
-    List<Emission> emissions = reaction.emissions;
+    List<Emission> emissions = handlerEffects.emissions;
     for (Emission emission : cut == Step.WHOLE ? emissions : emissions.subList(0, cut)) {
-      see(wiring.sightingOf(emission));
+      see(closedSystem.sightingOf(emission));
       if (emission.envelope() != null) {
-        inFlight.post(emission, history.length());
+        inFlight.post(emission, stepHistory.length());
       } else {
         Resident created = resident(emission.target().home);
-        created.local.create(wiring, created.home);
+        created.machineState.create(closedSystem, created.home);
         changed(created);
       }
     }
     dyingNode = cut == Step.WHOLE ? NO_NODE : emissions.get(cut).node();
   }
 
-  private void crash(Input.CrashNode crash, Choices choices) {
+  private void crash(StepInput.CrashNode crash, Choices choices) {
     dyingNode = NO_NODE;
     spent[Limit.DAMAGED_DISKS.ordinal()] += crash.crash().damagesDisk() ? 1 : 0;
     if (crash.crash() == Crash.FOR_GOOD) {
       gone.add(crash.node());
     }
-    lastCrashes.put(crash.node(), history.length());
+    lastCrashes.put(crash.node(), stepHistory.length());
     inFlight.dropLocal(crash.node());
     List<Resident> victims =
         residents.stream()
@@ -402,36 +417,36 @@ public final class World extends StateView {
             .sorted(Comparator.comparing(resident -> resident.home.address().toString()))
             .toList();
     for (Resident victim : victims) {
-      victim.local.crash(wiring, victim.home, crash, choices);
+      victim.machineState.crash(closedSystem, victim.home, crash, choices);
       changed(victim);
     }
-    see(Sighting.of(crash));
+    see(ObservedEvent.of(crash));
   }
 
-  private void see(Sighting sighting) {
-    if (sighting != null) {
-      unobserved.add(sighting);
+  private void see(ObservedEvent observedEvent) {
+    if (observedEvent != null) {
+      unobserved.add(observedEvent);
     }
   }
 
   private void observe() {
     if (!unobserved.isEmpty()) {
-      monitors.observe(wiring, unobserved);
-      explanation = explanation == null ? null : explanation.after(unobserved);
+      monitors.observe(closedSystem, unobserved);
+      refinementState = refinementState == null ? null : refinementState.after(unobserved);
       unobserved.clear();
     }
     if (audited) {
-      monitors = (Monitors) monitors.freeze(wiring).thaw();
+      monitors = (Monitors) monitors.freeze(closedSystem).thaw();
     }
-    if (history.length() % stepsPerTest == 0) {
+    if (stepHistory.length() % stepsPerTest == 0) {
       requireInvariants();
     }
   }
 
-  private Resident resident(Route home) {
+  private Resident resident(AddressOwner home) {
     Resident resident = byHome.get(home);
     if (resident == null) {
-      resident = new Resident(home, Local.initial(wiring, home));
+      resident = new Resident(home, MachineState.initial(closedSystem, home));
       byHome.put(home, resident);
       residents.add(resident);
     }
@@ -440,12 +455,14 @@ public final class World extends StateView {
 
   private void changed(Resident resident) {
     if (audited) {
-      resident.local = (Local) resident.local.freeze(wiring, resident.home).thaw();
+      resident.machineState =
+          (MachineState) resident.machineState.freeze(closedSystem, resident.home).thaw();
     }
     resident.own.clear();
-    for (Input input : resident.local.ownInputs(wiring, resident.home)) {
+    for (StepInput stepInput : resident.machineState.ownInputs(closedSystem, resident.home)) {
       resident.own.add(
-          new Ready(input, resident.home, resident.home.address().node(), resident.home.part()));
+          new EnabledStep(
+              stepInput, resident.home, resident.home.address().node(), resident.home.part()));
     }
   }
 
@@ -455,14 +472,14 @@ public final class World extends StateView {
   }
 
   @Override
-  protected Local localAt(int index) {
-    return residents.get(index).local;
+  protected MachineState localAt(int index) {
+    return residents.get(index).machineState;
   }
 
   @Override
-  protected Local localOf(Route home) {
+  protected MachineState localOf(AddressOwner home) {
     Resident resident = byHome.get(home);
-    return resident == null ? null : resident.local;
+    return resident == null ? null : resident.machineState;
   }
 
   @Override

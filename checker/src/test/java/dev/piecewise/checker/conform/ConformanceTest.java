@@ -2,8 +2,8 @@ package dev.piecewise.checker.conform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.checker.conform.Entry.Kind;
-import dev.piecewise.checker.conform.Finding.Verdict;
+import dev.piecewise.checker.conform.ConformanceResult.Verdict;
+import dev.piecewise.checker.conform.RecordedStep.Kind;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -12,8 +12,8 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.machine.Shelf;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMap;
+import dev.piecewise.machine.SpillableMaps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,11 +42,11 @@ class ConformanceTest {
 
   static final class Cloakroom implements SharedModel<Ask> {
     private final List<Integer> waiting = new ArrayList<>();
-    private final Shelf<Integer, Integer> numbers;
+    private final SpillableMap<Integer, Integer> numbers;
     private int next;
 
-    Cloakroom(Shelves shelves) {
-      numbers = shelves.create();
+    Cloakroom(SpillableMaps spillableMaps) {
+      numbers = spillableMaps.create();
     }
 
     @Override
@@ -83,18 +83,19 @@ class ConformanceTest {
   /** Right for a desk that answers in the order of serving. */
   record Usher(boolean rings) implements Guide<Cloakroom> {
     @Override
-    public void explain(Entry sent, Steering<Cloakroom> room) {
+    public void explain(RecordedStep sent, ModelControl<Cloakroom> room) {
       if (sent.message() instanceof Told(int guest, _)) {
-        room.tryTo(Move.of("serve " + guest, guest));
-        room.take(Move.of("tell " + guest, guest).choosing(rings));
+        room.tryTo(ModelAction.of("serve " + guest, guest));
+        room.take(ModelAction.of("tell " + guest, guest).choosing(rings));
       }
     }
   }
 
   @TempDir Path folder;
 
-  private final List<Entry> recording = new ArrayList<>();
-  private Function<Shelves, Follower> follower = shelves -> guided(shelves, new Usher(false));
+  private final List<RecordedStep> recording = new ArrayList<>();
+  private Function<SpillableMaps, TraceValidator> follower =
+      spillableMaps -> guided(spillableMaps, new Usher(false));
   private boolean endsInGap;
 
   @ParameterizedTest
@@ -106,11 +107,12 @@ class ConformanceTest {
     visit(1, 0);
     assertThat(check())
         .singleElement()
-        .returns(Verdict.PASS, Finding::verdict)
-        .returns(6L, Finding::messages);
+        .returns(Verdict.PASS, ConformanceResult::verdict)
+        .returns(6L, ConformanceResult::messages);
     visit(2, 0);
     assertThat(failure().detail()).contains("Told[guest=2, number=0]", "Told[guest=2, number=1]");
-    assertThat(Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES).violation()).isPresent();
+    assertThat(ViolationExcerpt.replay(failure().excerpt().orElseThrow(), PACKAGES).violation())
+        .isPresent();
   }
 
   @ParameterizedTest
@@ -137,20 +139,20 @@ class ConformanceTest {
 
   @Test
   void aGuideThatDoesNothingPassesNothing() {
-    follower = shelves -> guided(shelves, new Idle());
+    follower = spillableMaps -> guided(spillableMaps, new Idle());
     visit(1, 0);
     assertThat(failure().detail()).contains("no step that sends this");
   }
 
   record Idle() implements Guide<Cloakroom> {
     @Override
-    public void explain(Entry sent, Steering<Cloakroom> room) {}
+    public void explain(RecordedStep sent, ModelControl<Cloakroom> room) {}
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aStepIsNotSpreadOverTwoHandlers(boolean searching) {
-    follower = shelves -> guided(shelves, new Usher(true));
+    follower = spillableMaps -> guided(spillableMaps, new Usher(true));
     searchIf(searching);
     visit(1, 0);
     add(Kind.SENT_TOO, BELL);
@@ -184,19 +186,19 @@ class ConformanceTest {
     }
 
     @Override
-    public boolean isReadyFor(Entry entry) {
+    public boolean isReadyFor(RecordedStep recordedStep) {
       return ended && leavesOpen;
     }
 
     @Override
-    public void explain(Entry sent, Steering<Cloakroom> room) {
+    public void explain(RecordedStep sent, ModelControl<Cloakroom> room) {
       new Usher(false).explain(sent, room);
     }
   }
 
   @Test
   void entriesThatAreNeverJudgedAreInconclusive() {
-    follower = shelves -> guided(shelves, new Patient(false));
+    follower = spillableMaps -> guided(spillableMaps, new Patient(false));
     visit(1, 0);
     assertThat(Conformance.verdictOf(check())).isEqualTo(Verdict.INCONCLUSIVE);
   }
@@ -204,18 +206,19 @@ class ConformanceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void entriesThatWaitAreJudgedAtTheEnd(boolean gap) throws IOException {
-    follower = shelves -> guided(shelves, new Patient(true));
+    follower = spillableMaps -> guided(spillableMaps, new Patient(true));
     endsInGap = gap;
     visit(1, 0);
     assertThat(check().getFirst())
-        .returns(Verdict.PASS, Finding::verdict)
-        .returns(2L, Finding::messages);
+        .returns(Verdict.PASS, ConformanceResult::verdict)
+        .returns(2L, ConformanceResult::messages);
     visit(1, 1);
-    Entry wrong = recording.getLast();
+    RecordedStep wrong = recording.getLast();
     for (int guest = 2; guest < 500; guest++) {
       visit(guest, guest - 1);
     }
-    Excerpt.Replayed replayed = Excerpt.replay(failure().excerpt().orElseThrow(), PACKAGES);
+    ViolationExcerpt.Replayed replayed =
+        ViolationExcerpt.replay(failure().excerpt().orElseThrow(), PACKAGES);
     assertThat(replayed.violation().orElseThrow().entry()).isEqualTo(wrong);
     assertThat(replayed.entries()).contains(wrong);
   }
@@ -227,53 +230,56 @@ class ConformanceTest {
     }
     visit(5, 5);
     visit(7, 8);
-    Finding finding = failure();
-    Path excerpt = finding.excerpt().orElseThrow();
+    ConformanceResult conformanceResult = failure();
+    Path excerpt = conformanceResult.excerpt().orElseThrow();
     assertThat(Files.size(excerpt)).isLessThan(20_000);
-    Unexplained again = Excerpt.replay(excerpt, PACKAGES).violation().orElseThrow();
+    ConformanceViolation again =
+        ViolationExcerpt.replay(excerpt, PACKAGES).violation().orElseThrow();
     assertThat(again.entry()).isEqualTo(recording.getLast());
-    assertThat(finding.detail()).endsWith(again.getMessage()).contains("number=7");
+    assertThat(conformanceResult.detail()).endsWith(again.getMessage()).contains("number=7");
   }
 
   @Test
   void aShelfOnDiskIsLikeOneInMemory() {
     var random = new Random(1);
     var expected = new TreeMap<Bytes, List<Integer>>();
-    try (var attic = new Attic(folder, 2_000)) {
-      attic.<Bytes, String>create().put(Bytes.ofLong(0), "the shelf before");
-      Shelf<Bytes, List<Integer>> shelf = attic.create();
+    try (var spillStore = new SpillStore(folder, 2_000)) {
+      spillStore.<Bytes, String>create().put(Bytes.ofLong(0), "the shelf before");
+      SpillableMap<Bytes, List<Integer>> spillableMap = spillStore.create();
       for (int step = 0; step < 20_000; step++) {
         Bytes key = Bytes.ofLong(random.nextInt(60));
         switch (random.nextInt(40) / 10 + (step % 500 == 0 ? 4 : 0)) {
           case 0 -> {
-            shelf.put(key, new ArrayList<>());
+            spillableMap.put(key, new ArrayList<>());
             expected.put(key, new ArrayList<>());
           }
           case 1 -> {
-            shelf.remove(key);
+            spillableMap.remove(key);
             expected.remove(key);
           }
           case 2, 3 -> {
-            assertThat(shelf.get(key)).isEqualTo(expected.get(key));
+            assertThat(spillableMap.get(key)).isEqualTo(expected.get(key));
             if (expected.containsKey(key)) {
-              shelf.get(key).add(step);
+              spillableMap.get(key).add(step);
               expected.get(key).add(step);
             }
           }
-          default -> assertThat(shelf.ceiling(key)).isEqualTo(expected.ceilingKey(key));
+          default -> assertThat(spillableMap.ceiling(key)).isEqualTo(expected.ceilingKey(key));
         }
-        attic.tidy(0);
+        spillStore.tidy(0);
       }
     }
   }
 
-  private static Follower guided(Shelves shelves, Guide<Cloakroom> guide) {
-    return new Guided<>("cloakroom", BOUNDARY, new Cloakroom(shelves), guide);
+  private static TraceValidator guided(SpillableMaps spillableMaps, Guide<Cloakroom> guide) {
+    return new GuidedValidator<>("cloakroom", BOUNDARY, new Cloakroom(spillableMaps), guide);
   }
 
   private void searchIf(boolean searching) {
     if (searching) {
-      follower = _ -> new Searching("cloakroom", BOUNDARY, new Cloakroom(Shelves.IN_MEMORY));
+      follower =
+          _ ->
+              new SearchingValidator("cloakroom", BOUNDARY, new Cloakroom(SpillableMaps.IN_MEMORY));
     }
   }
 
@@ -284,23 +290,24 @@ class ConformanceTest {
 
   private void add(Kind kind, Object message) {
     Ref<?> to = message == null ? null : kind == Kind.TOOK ? DESK.at(0) : DOOR;
-    recording.add(new Entry(recording.size(), DESK.at(0), kind, to, message, 20));
+    recording.add(new RecordedStep(recording.size(), DESK.at(0), kind, to, message, 20));
   }
 
-  private List<Finding> check() {
-    Subject subject =
+  private List<ConformanceResult> check() {
+    RecordingPartition recordingPartition =
         (storage, sink) -> {
-          Follower fresh = follower.apply(storage);
-          if (recording.stream().allMatch(entry -> sink.test(fresh, entry)) && endsInGap) {
-            throw new Lost("the rest is missing");
+          TraceValidator fresh = follower.apply(storage);
+          if (recording.stream().allMatch(recordedStep -> sink.test(fresh, recordedStep))
+              && endsInGap) {
+            throw new ValidationInconclusive("the rest is missing");
           }
         };
-    return new Conformance(folder, folder).check(List.of(subject));
+    return new Conformance(folder, folder).check(List.of(recordingPartition));
   }
 
-  private Finding failure() {
-    Finding finding = check().getFirst();
-    assertThat(finding.verdict()).isEqualTo(Verdict.FAIL);
-    return finding;
+  private ConformanceResult failure() {
+    ConformanceResult conformanceResult = check().getFirst();
+    assertThat(conformanceResult.verdict()).isEqualTo(Verdict.FAIL);
+    return conformanceResult;
   }
 }

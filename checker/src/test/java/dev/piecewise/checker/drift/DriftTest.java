@@ -13,7 +13,7 @@ import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
-import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.traps.Toy;
 import dev.piecewise.machine.Ref;
@@ -82,42 +82,46 @@ class DriftTest {
                 Check.named("store").of(store).refines(STORE_MODEL)));
   }
 
-  private static Diagnosis diagnose(Check check, List<Suite> suites, Duration time) {
+  private static DriftDiagnosis diagnose(Check check, List<Suite> suites, Duration time) {
     Result result = check.run(OPTIONS);
     assertThat(result.verdict()).isEqualTo(Verdict.VIOLATED);
     return new Drift(suites).diagnose(result, OPTIONS.time(time));
   }
 
-  private static Diagnosis diagnose(Check check) {
+  private static DriftDiagnosis diagnose(Check check) {
     return diagnose(check, suites(check, store(5)), Drift.USUAL_TIME);
   }
 
-  private static Finding neighbours(Diagnosis diagnosis, Finding.Kind kind, String blames) {
-    Finding finding = diagnosis.neighbours().orElseThrow();
-    assertThat(finding.kind()).as(diagnosis.report()).isEqualTo(kind);
-    assertThat(diagnosis.blames()).isEqualTo(blames);
-    return finding;
+  private static DriftFinding neighbours(
+      DriftDiagnosis driftDiagnosis, DriftFinding.Kind kind, String blames) {
+    DriftFinding driftFinding = driftDiagnosis.neighbours().orElseThrow();
+    assertThat(driftFinding.kind()).as(driftDiagnosis.report()).isEqualTo(kind);
+    assertThat(driftDiagnosis.blames()).isEqualTo(blames);
+    return driftFinding;
   }
 
   /** The server model is named at once, but blamed only if it is what has changed. */
-  private static Finding suspected(Diagnosis diagnosis) {
-    neighbours(diagnosis, Finding.Kind.TOO_LOOSE, "client");
-    assertThat(diagnosis.report()).contains("not known whether the fault is with the server model");
-    neighbours(diagnosis.withChanged(Set.of("store model")), Finding.Kind.TOO_LOOSE, "client");
-    Diagnosis borneOut = diagnosis.withChanged(Set.of("server model"));
+  private static DriftFinding suspected(DriftDiagnosis driftDiagnosis) {
+    neighbours(driftDiagnosis, DriftFinding.Kind.TOO_LOOSE, "client");
+    assertThat(driftDiagnosis.report())
+        .contains("not known whether the fault is with the server model");
+    neighbours(
+        driftDiagnosis.withChanged(Set.of("store model")), DriftFinding.Kind.TOO_LOOSE, "client");
+    DriftDiagnosis borneOut = driftDiagnosis.withChanged(Set.of("server model"));
     assertThat(borneOut.report()).doesNotContain("not known");
-    return neighbours(borneOut, Finding.Kind.TOO_LOOSE, "server model");
+    return neighbours(borneOut, DriftFinding.Kind.TOO_LOOSE, "server model");
   }
 
   @Test
   void aRealBugIsConfirmedThroughEveryLayerWithATraceThatReplays() {
     Check check = against(SERVER_MODEL, client("yes", PANICS));
-    Finding finding = neighbours(diagnose(check), Finding.Kind.CONFIRMED, "client");
-    assertThat(finding.text()).contains("confirmed on real code", "real server", "real store");
+    DriftFinding driftFinding = neighbours(diagnose(check), DriftFinding.Kind.CONFIRMED, "client");
+    assertThat(driftFinding.text()).contains("confirmed on real code", "real server", "real store");
 
-    Path file = finding.trace().orElseThrow();
+    Path file = driftFinding.trace().orElseThrow();
     Check real = Drift.find(TraceFile.read(file).check(), suites(check, store(5))).orElseThrow();
-    assertThat(real.surrounding(real.subject()).composition().parts()).noneMatch(Part::model);
+    assertThat(real.surrounding(real.subject()).composition().parts())
+        .noneMatch(PrimitivePiece::model);
     assertThat(real.replay(file).outcome()).isEqualTo(Replay.Outcome.RECURRED);
   }
 
@@ -147,22 +151,25 @@ class DriftTest {
   void aModelBeneathTheChecksOwnIsNeverBlamed() {
     Check check = against(SERVER_MODEL, client("yes", PANICS));
     Piece mute = Toy.real("store", STORE, Map.of());
-    Diagnosis diagnosis = diagnose(check, suites(check, mute), Drift.USUAL_TIME);
-    assertThat(neighbours(diagnosis, Finding.Kind.CONFIRMED, "client").text())
+    DriftDiagnosis driftDiagnosis = diagnose(check, suites(check, mute), Drift.USUAL_TIME);
+    assertThat(neighbours(driftDiagnosis, DriftFinding.Kind.CONFIRMED, "client").text())
         .contains("The store model still stands in");
   }
 
   @Test
   void aRuleOfTheModelsOwnStaysTheSendersFault() {
     Piece model = serverModel((_, _) -> Require.ofSender(false, "nobody asks"));
-    neighbours(diagnose(against(model, client("no", PANICS))), Finding.Kind.FOLLOWED, "client");
+    neighbours(
+        diagnose(against(model, client("no", PANICS))), DriftFinding.Kind.FOLLOWED, "client");
   }
 
   @Test
   void withoutTimeNoModelIsBlamed() {
     Check check = against(serverModel(saysLater(CLIENT, "no")), client("no", PANICS));
     neighbours(
-        diagnose(check, suites(check, store(5)), Duration.ZERO), Finding.Kind.UNDECIDED, "client");
+        diagnose(check, suites(check, store(5)), Duration.ZERO),
+        DriftFinding.Kind.UNDECIDED,
+        "client");
   }
 
   @Test
@@ -195,11 +202,12 @@ class DriftTest {
 
     Result result = check.run(OPTIONS);
     assertThat(result.violation().orElseThrow().detail()).contains("welcome");
-    Finding finding = new Drift(List.of()).diagnose(result, OPTIONS).ownModel().orElseThrow();
-    assertThat(finding.text())
+    DriftFinding driftFinding =
+        new Drift(List.of()).diagnose(result, OPTIONS).ownModel().orElseThrow();
+    assertThat(driftFinding.text())
         .contains("the shortest visible trace", "1. send \"unasked\"", "too strict")
         .doesNotContain(" 2. ");
-    assertThat(check.replay(finding.trace().orElseThrow()).outcome())
+    assertThat(check.replay(driftFinding.trace().orElseThrow()).outcome())
         .isEqualTo(Replay.Outcome.RECURRED);
   }
 
@@ -211,13 +219,16 @@ class DriftTest {
             .refines(serverModel(saysLater(CLIENT, "yes", "no")))
             .within(Toy.model("client", CLIENT, Map.of(START, says(SERVER, "ask"))));
     // A report is bounded by time. One that a busy machine has starved of runs is given more.
-    Slack slack;
+    OverApproximation overApproximation;
     int seconds = 3;
     do {
-      slack = Slack.of(List.of(check), OPTIONS.time(Duration.ofSeconds(seconds))).getFirst();
+      overApproximation =
+          OverApproximation.of(List.of(check), OPTIONS.time(Duration.ofSeconds(seconds)))
+              .getFirst();
       seconds *= 2;
-    } while ((slack.behaviours() < 2 || slack.realRuns() < 100) && seconds < 200);
-    assertThat(slack.unseen()).singleElement().asString().startsWith("sends \"no\"");
+    } while ((overApproximation.behaviours() < 2 || overApproximation.realRuns() < 100)
+        && seconds < 200);
+    assertThat(overApproximation.unseen()).singleElement().asString().startsWith("sends \"no\"");
   }
 
   @Test
@@ -226,22 +237,22 @@ class DriftTest {
     Piece broken =
         Toy.real("server", SERVER, Map.of("ask", (_, _) -> Require.that(false, "it is up")));
     Suite suite = () -> List.of(check, Check.named("server").of(broken).refines(SERVER_MODEL));
-    Diagnosis diagnosis = diagnose(check, List.of(suite), Drift.USUAL_TIME);
-    assertThat(neighbours(diagnosis, Finding.Kind.UNDECIDED, "client").text())
+    DriftDiagnosis driftDiagnosis = diagnose(check, List.of(suite), Drift.USUAL_TIME);
+    assertThat(neighbours(driftDiagnosis, DriftFinding.Kind.UNDECIDED, "client").text())
         .contains("another promise", "it is up");
   }
 
   @Test
   void aModelIsNotBlamedIfOnlyRealCodeHasChanged() {
-    var loose = new Finding(Finding.Kind.TOO_LOOSE, "", "server model", Optional.empty());
-    var diagnosis = new Diagnosis("server model", Optional.empty(), Optional.of(loose));
+    var loose = new DriftFinding(DriftFinding.Kind.TOO_LOOSE, "", "server model", Optional.empty());
+    var driftDiagnosis = new DriftDiagnosis("server model", Optional.empty(), Optional.of(loose));
     neighbours(
-        diagnosis.withUnchanged(Set.of("server model"), "client"),
-        Finding.Kind.UNDECIDED,
+        driftDiagnosis.withUnchanged(Set.of("server model"), "client"),
+        DriftFinding.Kind.UNDECIDED,
         "client");
     neighbours(
-        diagnosis.withUnchanged(Set.of("store model"), "client"),
-        Finding.Kind.TOO_LOOSE,
+        driftDiagnosis.withUnchanged(Set.of("store model"), "client"),
+        DriftFinding.Kind.TOO_LOOSE,
         "server model");
   }
 }

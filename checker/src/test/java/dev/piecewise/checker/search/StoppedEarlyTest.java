@@ -9,7 +9,7 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
-import dev.piecewise.checker.step.Turns;
+import dev.piecewise.checker.step.CpuScheduler;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -22,7 +22,7 @@ class StoppedEarlyTest {
   private static final Interface<Object> FACE = Interface.of("ticker", Object.class);
   private static final Search DEEP = Search.deep(Bounds.standard(), 1, 5, Search.Strategy.UNIFORM);
 
-  private final Turns turns = new Turns(1);
+  private final CpuScheduler cpuScheduler = new CpuScheduler(1);
 
   static final class Ticker implements Machine<Object> {
     private long ticks;
@@ -50,7 +50,7 @@ class StoppedEarlyTest {
                 .bind(
                     _ -> {
                       if (made.incrementAndGet() == last) {
-                        turns.stop();
+                        cpuScheduler.stop();
                       }
                       return new Ticker();
                     },
@@ -60,7 +60,7 @@ class StoppedEarlyTest {
 
   private Result run(Check check) {
     Options options = Options.standard().threads(1).time(Duration.ofMinutes(5));
-    return new Checker(check, options, turns.new Share(1), () -> {}).run();
+    return new Checker(check, options, cpuScheduler.new Share(1), () -> {}).run();
   }
 
   @Test
@@ -79,7 +79,7 @@ class StoppedEarlyTest {
         DEEP.from(
             "the time is up",
             _ -> {
-              turns.stop();
+              cpuScheduler.stop();
               return true;
             },
             DEEP,

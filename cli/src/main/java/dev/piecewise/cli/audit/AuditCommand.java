@@ -1,12 +1,12 @@
 package dev.piecewise.cli.audit;
 
-import dev.piecewise.audit.operator.Breach;
+import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.operator.Operator;
-import dev.piecewise.audit.trial.Dossier;
+import dev.piecewise.audit.trial.AuditRunner;
 import dev.piecewise.audit.trial.Plan;
 import dev.piecewise.audit.trial.Report;
-import dev.piecewise.audit.trial.Trial;
+import dev.piecewise.audit.trial.RunFolder;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.ClusterFolder;
 import dev.piecewise.cli.cluster.Folders;
@@ -99,10 +99,10 @@ public final class AuditCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Report report;
     try {
-      report = subject.saved == null ? audit() : judge(new Dossier(subject.saved));
+      report = subject.saved == null ? audit() : judge(new RunFolder(subject.saved));
     } catch (IllegalArgumentException rejection) {
       throw new Exit(Exit.BAD_INPUT, rejection.getMessage() + ".");
-    } catch (Breach before) {
+    } catch (FatalViolation before) {
       throw new Exit(Exit.FAILED, before.getMessage() + ".");
     }
     PrintWriter printer = spec.commandLine().getOut();
@@ -124,16 +124,16 @@ public final class AuditCommand implements Callable<Integer> {
     if (subject.connect != null) {
       return audit(plan, List.of("--connect", subject.connect), Optional.empty(), newDossier());
     }
-    Dossier dossier = newDossier();
-    Path dir = subject.dir == null ? dossier.path().resolve("cluster") : subject.dir;
+    RunFolder runFolder = newDossier();
+    Path dir = subject.dir == null ? runFolder.path().resolve("cluster") : subject.dir;
     List<String> target = List.of("--dir", dir.toString());
     if (subject.dir != null) {
-      return audit(plan, target, Optional.of(dir), dossier);
+      return audit(plan, target, Optional.of(dir), runFolder);
     }
     progress("Starting a cluster for this run...");
     Report report;
-    try (var _ = subject.own.up(dir, new OwnVerbs(secret.givenSecret()))) {
-      report = audit(plan, target, Optional.of(dir), dossier);
+    try (var _ = subject.own.up(dir, new InProcessSubcommands(secret.givenSecret()))) {
+      report = audit(plan, target, Optional.of(dir), runFolder);
     }
     if (report.violations().isEmpty()) {
       Folders.erase(dir);
@@ -141,32 +141,32 @@ public final class AuditCommand implements Callable<Integer> {
     return report;
   }
 
-  private Report audit(Plan plan, List<String> target, Optional<Path> dir, Dossier dossier)
+  private Report audit(Plan plan, List<String> target, Optional<Path> dir, RunFolder runFolder)
       throws IOException, InterruptedException {
     // Nodes that the audit runs by hand need the secret too, wherever it is kept.
     Optional<SecretFile> file =
         secret.givenSecret().or(() -> dir.map(it -> new ClusterFolder(it).secretFile()));
-    var operator = new Operator(new OwnVerbs(file), target, recovery);
+    var operator = new Operator(new InProcessSubcommands(file), target, recovery);
     OwnCluster.require(operator.run(List.of("status")));
-    progress("Auditing with seed %d, into %s...".formatted(plan.seed(), dossier.path()));
-    new Trial(plan, operator, dir, dossier, this::progress).run();
+    progress("Auditing with seed %d, into %s...".formatted(plan.seed(), runFolder.path()));
+    new AuditRunner(plan, operator, dir, runFolder, this::progress).run();
     progress("Checking the history...");
-    return judge(dossier);
+    return judge(runFolder);
   }
 
-  private Report judge(Dossier dossier) throws IOException, InterruptedException {
+  private Report judge(RunFolder runFolder) throws IOException, InterruptedException {
     var lines = new ArrayList<String>();
     if (marks != null && Files.isReadable(marks)) {
       lines.addAll(Files.readAllLines(marks));
     } else if (marks != null) {
       progress("Cannot read " + marks + ": mark its faults later, with --recheck.");
     }
-    return dossier.judge(lines);
+    return runFolder.judge(lines);
   }
 
-  private Dossier newDossier() throws IOException {
+  private RunFolder newDossier() throws IOException {
     if (out == null) {
-      return new Dossier(
+      return new RunFolder(
           Files.createTempDirectory(Files.createDirectories(Folders.home()), "audit-"));
     }
     try (var entries = Files.list(Files.createDirectories(out))) {
@@ -174,7 +174,7 @@ public final class AuditCommand implements Callable<Integer> {
         throw new Exit(Exit.BAD_INPUT, out + " is not empty: choose another --out.");
       }
     }
-    return new Dossier(out.toAbsolutePath());
+    return new RunFolder(out.toAbsolutePath());
   }
 
   private void progress(String line) {

@@ -1,6 +1,6 @@
 package dev.piecewise.cli.audit;
 
-import dev.piecewise.audit.operator.Verbs;
+import dev.piecewise.audit.operator.Subcommands;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Ports;
 import java.io.Closeable;
@@ -30,8 +30,8 @@ final class OwnCluster {
   private int saveEvery = 500;
 
   /** It runs until it is closed, or this process ends. */
-  Closeable up(Path dir, Verbs verbs) {
-    var stop = new Thread(() -> verbs.run(List.of("down", "--dir", dir.toString())));
+  Closeable up(Path dir, Subcommands subcommands) {
+    var stop = new Thread(() -> subcommands.run(List.of("down", "--dir", dir.toString())));
     var words = new ArrayList<>(List.of("up", "--dir", dir.toString()));
     words.add("--nodes=" + nodes);
     words.add("--shards=" + shards);
@@ -39,15 +39,15 @@ final class OwnCluster {
     words.add("--save-every=" + saveEvery);
     words.add("--port=" + (port == null ? Ports.freeFor(nodes + coordinators) : port));
     Runtime.getRuntime().addShutdownHook(stop);
-    require(verbs.run(words));
+    require(subcommands.run(words));
     return () -> {
-      verbs.run(List.of("down", "--dir", dir.toString()));
+      subcommands.run(List.of("down", "--dir", dir.toString()));
       Runtime.getRuntime().removeShutdownHook(stop);
     };
   }
 
   /** Ends this verb as that one ended, if it failed. */
-  static void require(Verbs.Outcome outcome) {
+  static void require(Subcommands.Outcome outcome) {
     if (!outcome.succeeded()) {
       throw new Exit(outcome.exitCode(), outcome.lastWords());
     }

@@ -1,17 +1,17 @@
 package dev.piecewise.cli.bench;
 
 import dev.piecewise.audit.ledger.Connections;
-import dev.piecewise.audit.ledger.Habits;
 import dev.piecewise.audit.ledger.Ledger;
+import dev.piecewise.audit.ledger.RetryPolicy;
 import dev.piecewise.audit.ledger.Skew;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.cli.cluster.ClusterSnapshot;
 import dev.piecewise.cli.cluster.LedgerKeys;
 import dev.piecewise.cli.cluster.LocalCluster;
 import dev.piecewise.cli.cluster.ScratchCluster;
 import dev.piecewise.cli.cluster.ShapeOptions;
 import dev.piecewise.cli.cluster.Status.Health;
-import dev.piecewise.cli.cluster.Survey;
 import dev.piecewise.cli.cluster.TargetOptions;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
@@ -80,7 +80,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--traffic",
       split = ",",
       paramLabel = "KIND",
-      converter = Twist.ByWord.class,
+      converter = WorkloadVariant.ByWord.class,
       description = {
         "Changes the ledger: uniform; one-key, in every transfer; moving, hot spots every 2 s;"
             + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a"
@@ -88,7 +88,7 @@ public final class BenchCommand implements Callable<Integer> {
         "Or adds to it: wide, TXN and MGET of 100 accounts; watch, loops; large, values; stock,"
             + " MULTI/EXEC, SET and GET."
       })
-  private List<Twist> twists = List.of();
+  private List<WorkloadVariant> twists = List.of();
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
   private Long seed;
@@ -144,7 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "Climbs from --rate to the peak, offers three times that for --time, and returns to"
               + " normal. Yielding clients accept a refusal; stubborn ones resend 5 ms later.")
-  private Surge.Clients overload;
+  private OverloadBenchmark.Clients overload;
 
   @Option(names = "--timeline", description = "Shows each second; with --json, each tenth too.")
   private boolean timeline;
@@ -152,7 +152,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints one JSON document.")
   private boolean json;
 
-  @Mixin private DrillOptions drill;
+  @Mixin private FailoverOptions drill;
   @Mixin private TargetOptions target;
   @Mixin private ShapeOptions shape;
 
@@ -160,12 +160,13 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     requireOneKindOfRun();
     int rate = rates.getFirst();
-    Habits habits = Twist.habits(twists);
-    int lanes = Run.lanesFor(rate, habits);
+    RetryPolicy retryPolicy = WorkloadVariant.habits(twists);
+    int lanes = Run.lanesFor(rate, retryPolicy);
     Traffic traffic =
         Exit.onBadInput(
             () ->
-                new Traffic(rate, warmUp, time, lanes, new Connections(use, connections), habits));
+                new Traffic(
+                    rate, warmUp, time, lanes, new Connections(use, connections), retryPolicy));
     Report report;
     if (target.isGiven()) {
       if (!shape.isBlank()) {
@@ -175,7 +176,7 @@ public final class BenchCommand implements Callable<Integer> {
     } else {
       try (var scratch = new ScratchCluster("bench", target.givenSecret())) {
         progress("Starting a cluster for this run...");
-        if (drill.blows.contains(Blow.KILL_COORDINATOR)) {
+        if (drill.blows.contains(BenchFault.KILL_COORDINATOR)) {
           shape.wantCoordinator();
         }
         loaded = true;
@@ -204,7 +205,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new Exit(Exit.BAD_INPUT, "rates and --faults must be above zero.");
     } else if (faults && (target.isGiven() && target.local().isEmpty())) {
       throw new Exit(Exit.BAD_INPUT, "--fault needs a cluster on this machine.");
-    } else if (faults && !Twist.sidelines(twists).isEmpty()) {
+    } else if (faults && !WorkloadVariant.sidelines(twists).isEmpty()) {
       throw new Exit(Exit.BAD_INPUT, "--fault runs the ledger with nothing beside it.");
     }
   }
@@ -213,17 +214,17 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     int rate = rates.getFirst();
     long chosenSeed = seed == null ? ThreadLocalRandom.current().nextLong(1L << 48) : seed;
-    Survey survey = Survey.of(config);
-    long unavailable = survey.status().count(Health.UNAVAILABLE);
+    ClusterSnapshot clusterSnapshot = ClusterSnapshot.of(config);
+    long unavailable = clusterSnapshot.status().count(Health.UNAVAILABLE);
     if (unavailable > 0) {
       throw new Exit(Exit.FAILED, unavailable + " shards do not serve: see status.");
     }
-    Skew skew = Exit.onBadInput(() -> Twist.skew(twists, zipf, rate));
+    Skew skew = Exit.onBadInput(() -> WorkloadVariant.skew(twists, zipf, rate));
     Ledger ledger =
         Exit.onBadInput(
             () -> {
-              Ledger.requireEnough(survey.atlas().config().retention());
-              return new Ledger(survey.forClients(), accounts, skew, chosenSeed);
+              Ledger.requireEnough(clusterSnapshot.atlas().config().retention());
+              return new Ledger(clusterSnapshot.forClients(), accounts, skew, chosenSeed);
             });
     if (reuse) {
       progress("Reading %,d accounts...".formatted(accounts));
@@ -243,18 +244,19 @@ public final class BenchCommand implements Callable<Integer> {
             skew.zipf(),
             chosenSeed,
             rate,
-            twists.stream().map(Twist::word).toList());
-    var run = new Run(config, ledger, Twist.sidelines(twists), setting, this::progress);
+            twists.stream().map(WorkloadVariant::word).toList());
+    var run = new Run(config, ledger, WorkloadVariant.sidelines(twists), setting, this::progress);
     progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
     if (overload != null) {
-      return new Surge(run, traffic).offer(overload);
+      return new OverloadBenchmark(run, traffic).offer(overload);
     }
     if (rates.size() > 1) {
-      return LadderReport.climb(run, traffic, rates);
+      return RateSweepReport.climb(run, traffic, rates);
     }
     if (!drill.blows.isEmpty()) {
       return run.undergo(
-          new Drill(local.orElseThrow(), drill, ledger.hottestKey(), this::progress), traffic);
+          new FailoverBenchmark(local.orElseThrow(), drill, ledger.hottestKey(), this::progress),
+          traffic);
     }
     Run.Measured measured = run.measure(traffic);
     progress("Auditing...");

@@ -1,7 +1,7 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Figures;
-import dev.piecewise.audit.ledger.Figures.Spread;
+import dev.piecewise.audit.ledger.LoadStatistics;
+import dev.piecewise.audit.ledger.LoadStatistics.Spread;
 import dev.piecewise.audit.ledger.Tick;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
@@ -18,7 +18,7 @@ public record BenchReport(
     double committedPerSecond,
     boolean withinLimits,
     boolean auditPassed,
-    Figures figures,
+    LoadStatistics figures,
     SortedMap<String, Spread> others,
     Costs costs,
     List<Tick> ticks,
@@ -58,7 +58,7 @@ public record BenchReport(
 
   @Override
   public void printTimeline(PrintWriter out) {
-    Strip.print(figures, out);
+    Sparkline.print(figures, out);
   }
 
   @Override
@@ -80,8 +80,8 @@ public record BenchReport(
         "%,.0f committed transfers/s, %s the limits (p99 %.0f ms, p99.9 %.0f ms).%n",
         committedPerSecond,
         withinLimits ? "within" : "NOT within",
-        Figures.P99_LIMIT_MS,
-        Figures.P999_LIMIT_MS);
+        LoadStatistics.P99_LIMIT_MS,
+        LoadStatistics.P999_LIMIT_MS);
   }
 
   private void printWaits(PrintWriter out) {

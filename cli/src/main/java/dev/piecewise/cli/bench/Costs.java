@@ -1,6 +1,6 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.cli.cluster.Survey;
+import dev.piecewise.cli.cluster.ClusterSnapshot;
 import dev.piecewise.store.server.node.NodeReport;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -27,7 +27,8 @@ public record Costs(
     long leaderChanges,
     int nodesMissed,
     Map<String, Long> marks) {
-  static Costs between(Survey before, Survey after, Duration loadCpu, long commits) {
+  static Costs between(
+      ClusterSnapshot before, ClusterSnapshot after, Duration loadCpu, long commits) {
     List<NodeReport> steady =
         after.reports().values().stream()
             .filter(now -> before.reports().containsKey(now.id()))
@@ -69,7 +70,7 @@ public record Costs(
   }
 
   private static long growth(
-      Survey before, List<NodeReport> after, ToLongFunction<NodeReport> counter) {
+      ClusterSnapshot before, List<NodeReport> after, ToLongFunction<NodeReport> counter) {
     return after.stream()
         .mapToLong(
             now -> counter.applyAsLong(now) - counter.applyAsLong(before.reports().get(now.id())))

@@ -1,8 +1,8 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Figures;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.LoadStatistics;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.audit.wire.Cluster;
@@ -61,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
             ACCOUNTS, TRANSFERS_PER_SECOND);
     ledger.openAccounts();
     int victim;
-    Figures figures;
+    LoadStatistics loadStatistics;
     var traffic =
         new Traffic(TRANSFERS_PER_SECOND, BEFORE_THE_KILL, PATIENCE.multipliedBy(2), 1, 4);
     try (Load load = ledger.offer(traffic)) {
@@ -69,11 +69,11 @@ public final class DemoCommand implements Callable<Integer> {
       victim = killLeaderOfHottestAccount(cluster, ledger);
       long before = ledger.acknowledged();
       Thread.sleep(AFTER_THE_KILL);
-      figures = load.stop();
+      loadStatistics = load.stop();
       out()
           .printf(
               "   %,d more transfers committed without it. The longest wait was %.0f ms.%n",
-              ledger.acknowledged() - before, figures.all().longestMs());
+              ledger.acknowledged() - before, loadStatistics.all().longestMs());
     }
 
     out().printf("4. Restarting node %d, which must catch up before it counts.%n", victim);

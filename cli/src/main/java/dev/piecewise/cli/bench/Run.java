@@ -1,13 +1,13 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Figures;
-import dev.piecewise.audit.ledger.Habits;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
+import dev.piecewise.audit.ledger.LoadStatistics;
+import dev.piecewise.audit.ledger.RetryPolicy;
 import dev.piecewise.audit.ledger.SideLoad;
-import dev.piecewise.audit.ledger.Sideline;
+import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Traffic;
-import dev.piecewise.cli.cluster.Survey;
+import dev.piecewise.cli.cluster.ClusterSnapshot;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 record Run(
     ClusterConfig config,
     Ledger ledger,
-    Set<Sideline> sidelines,
+    Set<SideWorkload> sidelines,
     BenchReport.Setting setting,
     Consumer<String> progress) {
   private static final int REQUESTS_PER_SECOND_FOR_A_LANE = 20_000;
@@ -32,35 +32,41 @@ record Run(
   /** How long a node may take to report its costs. */
   private static final Duration OVERLOADED_NODE = Duration.ofSeconds(15);
 
-  record Measured(Figures figures, SortedMap<String, Figures.Spread> others, Costs costs) {}
+  record Measured(
+      LoadStatistics figures, SortedMap<String, LoadStatistics.Spread> others, Costs costs) {}
 
-  static int lanesFor(double transfersPerSecond, Habits habits) {
+  static int lanesFor(double transfersPerSecond, RetryPolicy retryPolicy) {
     return (int)
         Math.ceil(
-            transfersPerSecond * (1 + habits.readsPerTransfer()) / REQUESTS_PER_SECOND_FOR_A_LANE);
+            transfersPerSecond
+                * (1 + retryPolicy.readsPerTransfer())
+                / REQUESTS_PER_SECOND_FOR_A_LANE);
   }
 
   Measured measure(Traffic traffic) throws IOException, InterruptedException {
     try (Load load = ledger.offer(traffic)) {
       SideLoad beside = ledger.offerBeside(traffic, sidelines);
       load.awaitWarmUp();
-      Survey before = Survey.of(config, OVERLOADED_NODE);
+      ClusterSnapshot before = ClusterSnapshot.of(config, OVERLOADED_NODE);
       Duration cpuBefore = ownCpu();
-      Figures figures = load.await();
+      LoadStatistics loadStatistics = load.await();
       Duration cpu = ownCpu().minus(cpuBefore);
-      Survey after = Survey.of(config, OVERLOADED_NODE);
+      ClusterSnapshot after = ClusterSnapshot.of(config, OVERLOADED_NODE);
       return new Measured(
-          figures, beside.await(), Costs.between(before, after, cpu, figures.committed()));
+          loadStatistics,
+          beside.await(),
+          Costs.between(before, after, cpu, loadStatistics.committed()));
     }
   }
 
-  StallReport undergo(Drill drill, Traffic traffic) throws IOException, InterruptedException {
+  StallReport undergo(FailoverBenchmark failoverBenchmark, Traffic traffic)
+      throws IOException, InterruptedException {
     try (Load load = ledger.offer(traffic.lasting(Duration.ofDays(1)))) {
       load.awaitWarmUp();
-      List<Drill.Episode> episodes = drill.run(load);
-      Figures figures = load.stop();
+      List<FailoverBenchmark.Episode> episodes = failoverBenchmark.run(load);
+      LoadStatistics loadStatistics = load.stop();
       progress.accept("Auditing...");
-      return new StallReport(setting, episodes, figures, ledger.audit());
+      return new StallReport(setting, episodes, loadStatistics, ledger.audit());
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.audit.ledger.Aftermath;
-import dev.piecewise.audit.ledger.Figures;
+import dev.piecewise.audit.ledger.FaultImpact;
+import dev.piecewise.audit.ledger.LoadStatistics;
 import dev.piecewise.audit.ledger.Tick;
 import dev.piecewise.audit.ledger.Verdict;
 import java.io.PrintWriter;
@@ -15,21 +15,22 @@ record StallReport(
     double committedPerSecond,
     boolean auditPassed,
     List<Stall> stalls,
-    Figures figures,
+    LoadStatistics figures,
     List<Tick> ticks,
     Verdict audit)
     implements Report {
   private static final double RECOVERY_LIMIT_MS = 2_000;
 
   /**
-   * What one fault cost. Its times are in seconds since the warm-up: see {@link Drill.Episode}.
+   * What one fault cost. Its times are in seconds since the warm-up: see {@link
+   * FailoverBenchmark.Episode}.
    *
    * @param stallMs the longest wait from the fault until the next, the victim's return included
    * @param beforeReturnMs the same until the victim was let back, or the change was done
    * @param stays whether the p99, once it had recovered, was within its limit in every second
    */
   record Stall(
-      Blow fault,
+      BenchFault fault,
       int node,
       int shard,
       double at,
@@ -43,8 +44,8 @@ record StallReport(
       int laterSeconds,
       int laterSecondsOverLimit,
       long needlessLeaderChanges) {
-    static Stall of(Drill.Episode episode, List<Tick> ticks) {
-      Aftermath after = Aftermath.of(ticks.subList(episode.struck(), episode.until()));
+    static Stall of(FailoverBenchmark.Episode episode, List<Tick> ticks) {
+      FaultImpact after = FaultImpact.of(ticks.subList(episode.struck(), episode.until()));
       return new Stall(
           episode.blow(),
           episode.node(),
@@ -68,7 +69,10 @@ record StallReport(
   }
 
   StallReport(
-      BenchReport.Setting setting, List<Drill.Episode> episodes, Figures figures, Verdict audit) {
+      BenchReport.Setting setting,
+      List<FailoverBenchmark.Episode> episodes,
+      LoadStatistics figures,
+      Verdict audit) {
     this(
         setting,
         figures.committedPerSecond(),
@@ -81,7 +85,7 @@ record StallReport(
 
   @Override
   public void printTimeline(PrintWriter out) {
-    Strip.print(figures, out);
+    Sparkline.print(figures, out);
     stalls.forEach(
         it ->
             out.printf(
@@ -99,23 +103,23 @@ record StallReport(
         figures.all().p50Ms(),
         figures.all().p99Ms(),
         figures.unanswered());
-    for (Blow blow : stalls.stream().map(Stall::fault).distinct().toList()) {
-      print(blow, stalls.stream().filter(stall -> stall.fault == blow).toList(), out);
+    for (BenchFault benchFault : stalls.stream().map(Stall::fault).distinct().toList()) {
+      print(benchFault, stalls.stream().filter(stall -> stall.fault == benchFault).toList(), out);
     }
     BenchReport.printAudit(audit, out);
   }
 
-  private static void print(Blow blow, List<Stall> stalls, PrintWriter out) {
+  private static void print(BenchFault benchFault, List<Stall> stalls, PrintWriter out) {
     double worst = stalls.stream().mapToDouble(Stall::stallMs).max().orElseThrow();
     boolean within =
-        worst <= blow.limitMs
+        worst <= benchFault.limitMs
             && stalls.stream().allMatch(it -> it.stays && it.recoveredMs <= RECOVERY_LIMIT_MS);
     out.printf(
         "%s: stall %.0f ms (limit %d), %s.%n each %s%n before return %s%n p99 back in %s%n"
             + " then over in %d of %d s; needless leader changes %d%n",
-        blow,
+        benchFault,
         worst,
-        blow.limitMs,
+        benchFault.limitMs,
         within ? "all held" : "NOT all held",
         row(stalls, Stall::stallMs),
         row(stalls, Stall::beforeReturnMs),

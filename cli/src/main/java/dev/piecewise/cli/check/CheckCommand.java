@@ -11,11 +11,11 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.drift.Slack;
-import dev.piecewise.checker.memory.Effort;
-import dev.piecewise.checker.plan.Argument;
-import dev.piecewise.checker.search.Agenda;
-import dev.piecewise.checker.search.Lineup;
+import dev.piecewise.checker.cache.SearchEffort;
+import dev.piecewise.checker.drift.OverApproximation;
+import dev.piecewise.checker.plan.AssumeGuaranteeRules;
+import dev.piecewise.checker.search.CheckRunner;
+import dev.piecewise.checker.search.TimeSlicedRunner;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.view.PlanPage;
 import java.io.IOException;
@@ -195,15 +195,15 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private int slack(List<Catalogue.Entry> selected) {
-    List<Slack> report =
-        Slack.of(
+    List<OverApproximation> report =
+        OverApproximation.of(
             selected.stream().map(Catalogue.Entry::check).toList(),
             options().time(time == null ? USUAL_SLACK_TIME : time));
     if (report.isEmpty()) {
       throw new Exit(Exit.BAD_INPUT, "none of these checks refines a model. See check --list.");
     }
     ArrayNode models = document.putArray("slack");
-    for (Slack each : report) {
+    for (OverApproximation each : report) {
       say(each.report());
       ObjectNode entry =
           models.addObject().put("model", each.model()).put("real_runs", each.realRuns());
@@ -222,20 +222,21 @@ public final class CheckCommand implements Callable<Integer> {
 
   private int check(List<Catalogue.Entry> selected, List<Plan> plans) throws IOException {
     List<Check> running = selected.stream().map(Catalogue.Entry::check).toList();
-    Supplier<List<Argument>> verify =
-        () -> plans.stream().map(plan -> new Argument(plan).verifyFor(running)).toList();
+    Supplier<List<AssumeGuaranteeRules>> verify =
+        () ->
+            plans.stream().map(plan -> new AssumeGuaranteeRules(plan).verifyFor(running)).toList();
     // It calls factories, which may never return. Against the clock the searches do not wait for
     // it.
     var arguments = CompletableFuture.supplyAsync(verify);
     if (time == null) {
       awaited(arguments, PATIENCE_WITH_PLANS);
     }
-    var memory = new Memory(verdicts, this::say);
+    var cachedVerdicts = new CachedVerdicts(verdicts, this::say);
     if (time != null && all) {
-      memory.prepareFor(selected);
+      cachedVerdicts.prepareFor(selected);
     }
-    List<Result> results = recallOrRun(selected, memory);
-    var diagnoses = new Diagnoses(options(), memory);
+    List<Result> results = recallOrRun(selected, cachedVerdicts);
+    var diagnoses = new Diagnoses(options(), cachedVerdicts);
     if (!noDiagnosis) {
       diagnoses.make(results, time == null ? null : timeLeft(), this::say);
     }
@@ -243,7 +244,7 @@ public final class CheckCommand implements Callable<Integer> {
         time == null
             ? options().patience()
             : calledOff ? Collections.min(List.of(timeLeft(), options().patience())) : timeLeft();
-    Optional<List<Argument>> sound = awaited(arguments, left);
+    Optional<List<AssumeGuaranteeRules>> sound = awaited(arguments, left);
     if (sound.isEmpty()) {
       say(
           "\n"
@@ -251,7 +252,9 @@ public final class CheckCommand implements Callable<Integer> {
               + " never returns.");
     }
     List<String> verified =
-        sound.orElse(List.of()).stream().map(argument -> argument.describe(results)).toList();
+        sound.orElse(List.of()).stream()
+            .map(assumeGuaranteeRules -> assumeGuaranteeRules.describe(results))
+            .toList();
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
@@ -267,7 +270,7 @@ public final class CheckCommand implements Callable<Integer> {
       diagnoses.describe(result, entry);
     }
     if (code != Exit.FAILED) {
-      memory.reportCoverage(selected, document.putArray("coverage"));
+      cachedVerdicts.reportCoverage(selected, document.putArray("coverage"));
     }
     if (code == Exit.HELD) {
       verified.forEach(document.putArray("plans")::add);
@@ -291,18 +294,20 @@ public final class CheckCommand implements Callable<Integer> {
     return code;
   }
 
-  private List<Result> recallOrRun(List<Catalogue.Entry> selected, Memory memory) {
+  private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
     var results = new HashMap<String, Result>();
     var unknown = new ArrayList<Catalogue.Entry>();
     for (Catalogue.Entry entry : selected) {
-      Optional<Result> known = all ? Optional.empty() : memory.recall(entry, effortOf(selected));
+      Optional<Result> known =
+          all ? Optional.empty() : cachedVerdicts.recall(entry, effortOf(selected));
       known.ifPresent(result -> say(result.report()));
       known.ifPresentOrElse(
           result -> results.put(entry.check().name(), result),
-          () -> unknown.add(Memory.observed(entry)));
+          () -> unknown.add(CachedVerdicts.observed(entry)));
     }
     List<Result> fresh = runAll(unknown);
-    memory.learn(unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
+    cachedVerdicts.learn(
+        unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
     fresh.forEach(result -> results.put(result.check().name(), result));
     return selected.stream().map(entry -> results.get(entry.check().name())).toList();
   }
@@ -319,19 +324,20 @@ public final class CheckCommand implements Callable<Integer> {
     }
   }
 
-  private Effort effortOf(List<Catalogue.Entry> sharing) {
+  private SearchEffort effortOf(List<Catalogue.Entry> sharing) {
     return time == null
-        ? Effort.asDeclared(seed)
-        : Effort.timed(seed, time, threads, sharing.size());
+        ? SearchEffort.asDeclared(seed)
+        : SearchEffort.timed(seed, time, threads, sharing.size());
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
     List<Result> results;
-    try (Board board = Board.onStandardError(selected.size())) {
-      List<Agenda.Item> items = selected.stream().map(entry -> itemOf(entry, board)).toList();
+    try (ProgressDisplay progressDisplay = ProgressDisplay.onStandardError(selected.size())) {
+      List<TimeSlicedRunner.Item> items =
+          selected.stream().map(entry -> itemOf(entry, progressDisplay)).toList();
       Consumer<Result> tell =
           result ->
-              board.finish(
+              progressDisplay.finish(
                   result.check().name(),
                   () -> {
                     if (time == null || result.verdict() != Verdict.VIOLATED) {
@@ -339,9 +345,10 @@ public final class CheckCommand implements Callable<Integer> {
                     }
                   });
       if (time == null) {
-        return Lineup.run(items, threads, tell);
+        return CheckRunner.run(items, threads, tell);
       }
-      results = new Agenda(items, threads, timeLeft(), keepGoing, this::noteFind).run(tell);
+      results =
+          new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind).run(tell);
     }
     noteCost();
     // Violations come last, where they are seen.
@@ -351,10 +358,13 @@ public final class CheckCommand implements Callable<Integer> {
     return results;
   }
 
-  private Agenda.Item itemOf(Catalogue.Entry entry, Board board) {
+  private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
     Check check = entry.check();
-    return new Agenda.Item(
-        check, options().suite(entry.suite()).progress(line -> board.update(check.name(), line)));
+    return new TimeSlicedRunner.Item(
+        check,
+        options()
+            .suite(entry.suite())
+            .progress(line -> progressDisplay.update(check.name(), line)));
   }
 
   /** A find calls the other checks off even if it then does not repeat. */

@@ -5,10 +5,10 @@ import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.drift.Diagnosis;
+import dev.piecewise.checker.cache.ChangesSincePass;
 import dev.piecewise.checker.drift.Drift;
-import dev.piecewise.checker.drift.Finding;
-import dev.piecewise.checker.memory.Changes;
+import dev.piecewise.checker.drift.DriftDiagnosis;
+import dev.piecewise.checker.drift.DriftFinding;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,12 +23,12 @@ final class Diagnoses {
   /** For all of them together, unless the command has a time of its own. */
   private static final Duration USUAL_TIME = Duration.ofMinutes(2);
 
-  private final Map<String, Diagnosis> byCheck = new HashMap<>();
+  private final Map<String, DriftDiagnosis> byCheck = new HashMap<>();
   private final Options options;
-  private final Memory memory;
+  private final CachedVerdicts cachedVerdicts;
 
-  Diagnoses(Options options, Memory memory) {
-    this.memory = memory;
+  Diagnoses(Options options, CachedVerdicts cachedVerdicts) {
+    this.cachedVerdicts = cachedVerdicts;
     this.options = options;
   }
 
@@ -54,54 +54,56 @@ final class Diagnoses {
       Duration share = Duration.ofNanos(left / (failed.size() - byCheck.size()));
       Duration most = Collections.min(List.of(share, Drift.USUAL_TIME));
       boolean bySteps = time == null && most.equals(Drift.USUAL_TIME);
-      Diagnosis diagnosis = drift.diagnose(result, options.time(bySteps ? null : most));
-      Optional<Changes> changes = memory.changesOf(result.check());
+      DriftDiagnosis driftDiagnosis = drift.diagnose(result, options.time(bySteps ? null : most));
+      Optional<ChangesSincePass> changes = cachedVerdicts.changesOf(result.check());
       if (changes.isPresent()) {
-        diagnosis =
-            diagnosis
+        driftDiagnosis =
+            driftDiagnosis
                 .withUnchanged(
                     changes.get().unchangedModels(), result.violation().orElseThrow().blames())
                 .withChanged(changes.get().changedModels());
       }
       if (result.violation().orElseThrow().kind() == Violation.Kind.REFINEMENT
-          && changes.filter(Changes::onlyInModel).isPresent()) {
-        diagnosis = diagnosis.blaming(result.check().model().orElseThrow().name());
+          && changes.filter(ChangesSincePass::onlyInModel).isPresent()) {
+        driftDiagnosis = driftDiagnosis.blaming(result.check().model().orElseThrow().name());
       }
       String told = result.violation().orElseThrow().detail();
       String findings =
-          diagnosis.ownModel().isEmpty()
-              ? diagnosis.report()
-              : diagnosis
+          driftDiagnosis.ownModel().isEmpty()
+              ? driftDiagnosis.report()
+              : driftDiagnosis
                   .report()
                   .replace(told, "What the model allows at the last step is shown above.");
       String report = (findings + changes.map(it -> "\n" + it.report()).orElse("")).strip();
-      byCheck.put(result.check().name(), diagnosis);
+      byCheck.put(result.check().name(), driftDiagnosis);
       if (!report.isEmpty()) {
         say.accept(
             "\ndiagnosis    %s\n%s  blames: %s"
-                .formatted(result.check().name(), report.indent(2), diagnosis.blames()));
+                .formatted(result.check().name(), report.indent(2), driftDiagnosis.blames()));
       }
     }
   }
 
   /** Adds to a check's entry in the JSON, and corrects its {@code blames}. */
   void describe(Result result, ObjectNode into) {
-    Diagnosis diagnosis = byCheck.get(result.check().name());
-    if (diagnosis != null) {
-      into.put("blames", diagnosis.blames());
-      memory
+    DriftDiagnosis driftDiagnosis = byCheck.get(result.check().name());
+    if (driftDiagnosis != null) {
+      into.put("blames", driftDiagnosis.blames());
+      cachedVerdicts
           .changesOf(result.check())
           .ifPresent(it -> it.classes().forEach(into.putArray("changed")::add));
-      diagnosis.ownModel().ifPresent(it -> describe(it, "", into.putObject("own_model")));
-      diagnosis
+      driftDiagnosis.ownModel().ifPresent(it -> describe(it, "", into.putObject("own_model")));
+      driftDiagnosis
           .neighbours()
-          .ifPresent(it -> describe(it, diagnosis.doubt(), into.putObject("neighbours")));
+          .ifPresent(it -> describe(it, driftDiagnosis.doubt(), into.putObject("neighbours")));
     }
   }
 
-  private static void describe(Finding finding, String doubt, ObjectNode into) {
-    into.put("finding", CheckCommand.word(finding.kind()))
-        .put("text", finding.text() + doubt)
-        .put("trace", finding.trace().map(file -> file.toAbsolutePath().toString()).orElse(null));
+  private static void describe(DriftFinding driftFinding, String doubt, ObjectNode into) {
+    into.put("finding", CheckCommand.word(driftFinding.kind()))
+        .put("text", driftFinding.text() + doubt)
+        .put(
+            "trace",
+            driftFinding.trace().map(file -> file.toAbsolutePath().toString()).orElse(null));
   }
 }

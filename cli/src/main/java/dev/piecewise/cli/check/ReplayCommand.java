@@ -4,8 +4,8 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.conform.Excerpt;
-import dev.piecewise.checker.conform.Lost;
+import dev.piecewise.checker.conform.ValidationInconclusive;
+import dev.piecewise.checker.conform.ViolationExcerpt;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
@@ -37,8 +37,8 @@ public final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try {
-      if (Files.isRegularFile(file) && Excerpt.isOne(file)) {
-        Excerpt.Replayed replayed = Excerpt.replay(file, packagesOfModels());
+      if (Files.isRegularFile(file) && ViolationExcerpt.isOne(file)) {
+        ViolationExcerpt.Replayed replayed = ViolationExcerpt.replay(file, packagesOfModels());
         System.out.println(replayed.report());
         return replayed.violation().isPresent() ? Exit.FAILED : Exit.HELD;
       }
@@ -49,8 +49,10 @@ public final class ReplayCommand implements Callable<Integer> {
           : replay.holds() ? Exit.HELD : Exit.INCONCLUSIVE;
     } catch (DamagedTrace damaged) {
       throw new Exit(Exit.BAD_INPUT, damaged.getMessage());
-    } catch (Lost lost) {
-      throw new Exit(Exit.INCONCLUSIVE, "the excerpt cannot be judged: " + lost.getMessage());
+    } catch (ValidationInconclusive validationInconclusive) {
+      throw new Exit(
+          Exit.INCONCLUSIVE,
+          "the excerpt cannot be judged: " + validationInconclusive.getMessage());
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.store.server.node.ChangeReport;
 import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.Ruling;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,25 +41,25 @@ final class ChangeOptions {
   }
 
   /** Returns once the change has been made, and says so. */
-  int make(List<?> words, Function<Ruling, String> sentence) throws InterruptedException {
-    Survey before = Survey.of(target.config());
-    Ruling ruling = new Petition(words, target.secret()).put(before, timeout);
+  int make(List<?> words, Function<ChangeReport, String> sentence) throws InterruptedException {
+    ClusterSnapshot before = ClusterSnapshot.of(target.config());
+    ChangeReport changeReport = new ChangeSubmission(words, target.secret()).put(before, timeout);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      out.println(Json.write(ruling));
+      out.println(Json.write(changeReport));
     }
-    Petition.requireDone(ruling);
+    ChangeSubmission.requireDone(changeReport);
     awaitSettled(before);
     if (!json) {
-      out.println(sentence.apply(ruling));
+      out.println(sentence.apply(changeReport));
     }
     return Exit.HELD;
   }
 
   /** Waits until each shard that has changed has a leader, and its running replicas all count. */
-  private static void awaitSettled(Survey before) throws InterruptedException {
+  private static void awaitSettled(ClusterSnapshot before) throws InterruptedException {
     Instant deadline = Instant.now().plus(SETTLING);
-    while (!Survey.of(before.config()).hasSettledSince(before.atlas())
+    while (!ClusterSnapshot.of(before.config()).hasSettledSince(before.atlas())
         && Instant.now().isBefore(deadline)) {
       Thread.sleep(POLL);
     }

@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.StoreNode;
@@ -120,13 +120,14 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       }
     }
     Folders.writeConfig(intent, config);
-    Path scratch = path.resolve(Cargo.SCRATCH);
+    Path scratch = path.resolve(BulkLoader.SCRATCH);
     Folders.erase(scratch);
-    try (Cargo cargo =
-        keys.map(it -> Cargo.pack(config, config.founders(), it, scratch)).orElse(null)) {
+    try (BulkLoader bulkLoader =
+        keys.map(it -> BulkLoader.pack(config, config.founders(), it, scratch)).orElse(null)) {
       IntStream.range(0, config.nodes().size())
           .parallel()
-          .forEach(node -> StoreNode.found(config, node, data(node), Optional.ofNullable(cargo)));
+          .forEach(
+              node -> StoreNode.found(config, node, data(node), Optional.ofNullable(bulkLoader)));
     }
     Folders.rename(intent, configFile());
   }

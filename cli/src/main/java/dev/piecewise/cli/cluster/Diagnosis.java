@@ -14,7 +14,7 @@ import static dev.piecewise.cli.cluster.ReplicaCondition.UNCORROBORATED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.UNREACHED;
 import static dev.piecewise.cli.cluster.ReplicaCondition.WELL;
 
-import dev.piecewise.store.server.node.Atlas;
+import dev.piecewise.store.server.node.TopologyReport;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -122,7 +122,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
   }
 
   /** The same, as the diagnosis of the shard that is being split. */
-  Diagnosis ofChild(Atlas.Child child) {
+  Diagnosis ofChild(TopologyReport.Child child) {
     String lead =
         "Its slots from %d up may have been handed to shard %d, on %s, which has no quorum. "
             .formatted(child.first(), child.id(), name(child.replicas()));

@@ -26,7 +26,7 @@ public final class Folders {
 
   /** Deletes a folder with all that is in it, if it exists. */
   public static void erase(Path folder) throws IOException {
-    dev.piecewise.runtime.disk.Folders.erase(folder);
+    dev.piecewise.runtime.disk.DurableFiles.erase(folder);
   }
 
   static ClusterConfig readConfig(Path file) {
@@ -41,7 +41,7 @@ public final class Folders {
 
   /** Makes a folder that only its owner can enter, or closes an empty one to others. */
   static void occupy(Path folder) throws IOException {
-    dev.piecewise.runtime.disk.Folders.occupy(folder);
+    dev.piecewise.runtime.disk.DurableFiles.occupy(folder);
   }
 
   /** Opens a file for writing. If it is new, only its owner can read it. */

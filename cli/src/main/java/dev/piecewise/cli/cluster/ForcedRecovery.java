@@ -2,18 +2,18 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.participant.Stored;
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.ChangeReport;
+import dev.piecewise.store.server.node.InitialPlacement;
 import dev.piecewise.store.server.node.Json;
-import dev.piecewise.store.server.node.Layout;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
-import dev.piecewise.store.server.node.Remains;
-import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,8 +68,8 @@ final class ForcedRecovery {
     void unknown(Losses.Unknown writes);
   }
 
-  private final Survey cluster;
-  private final Secret secret;
+  private final ClusterSnapshot cluster;
+  private final ClusterSecret clusterSecret;
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
@@ -104,17 +104,21 @@ final class ForcedRecovery {
   private boolean membersRestored;
 
   /** The declaration that has had no outcome yet, or null. */
-  private Petition removal;
+  private ChangeSubmission removal;
 
   /** The survivors are the nodes that answered the survey. */
   ForcedRecovery(
-      Survey cluster, Secret secret, List<Integer> lost, Instant deadline, Listener listener) {
+      ClusterSnapshot cluster,
+      ClusterSecret clusterSecret,
+      List<Integer> lost,
+      Instant deadline,
+      Listener listener) {
     this.cluster = cluster;
-    this.secret = secret;
+    this.clusterSecret = clusterSecret;
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
-    losses = new Losses((node, step) -> call(node, step, Remains.class), listener);
+    losses = new Losses((node, step) -> call(node, step, AttemptEvidence.class), listener);
   }
 
   void run() throws InterruptedException {
@@ -171,7 +175,7 @@ final class ForcedRecovery {
     pastReturn = states.values().stream().anyMatch(this::hasLeftOutALostNode);
     states.values().forEach(this::requireUnheard);
     RecoveryState newest = newest();
-    if (newest.epoch() == Chart.NONE.epoch()) {
+    if (newest.epoch() == Topology.NONE.epoch()) {
       restoreTopology();
       return Optional.of("a topology");
     }
@@ -187,7 +191,7 @@ final class ForcedRecovery {
         survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
     trackElections(leaderless);
     leaderless.forEach(this::requireOneHistory);
-    if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == Group.DIRECTORY) {
+    if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == ReplicaGroup.DIRECTORY) {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
     }
@@ -217,11 +221,11 @@ final class ForcedRecovery {
   private boolean hasLeftOutALostNode(RecoveryState state) {
     List<Integer> lostHosts =
         state.groups().stream()
-            .filter(it -> it.group() == Group.DIRECTORY)
+            .filter(it -> it.group() == ReplicaGroup.DIRECTORY)
             .flatMap(it -> it.hosts().stream().filter(lost::contains))
             .toList();
     return state.replicas().stream()
-        .filter(log -> log.group() == Group.DIRECTORY && log.term() > directoryForcedAbove)
+        .filter(log -> log.group() == ReplicaGroup.DIRECTORY && log.term() > directoryForcedAbove)
         .anyMatch(log -> !log.voters().containsAll(lostHosts));
   }
 
@@ -235,14 +239,16 @@ final class ForcedRecovery {
                   + " restore. Move the folders of the history that you give up away, start their"
                   + " nodes on empty ones, and run recover again.")
               .formatted(
-                  Group.nameOf(survivors.group().group()), rivals.getFirst(), rivals.getLast()));
+                  ReplicaGroup.nameOf(survivors.group().group()),
+                  rivals.getFirst(),
+                  rivals.getLast()));
     }
   }
 
   /** No node has a copy of its own, so it is read from the directory's best replica. */
   private void restoreTopology() {
     List<Integer> nodes = List.copyOf(states.keySet());
-    SurvivingReplicas directory = survivorsOf(new GroupHosts(Group.DIRECTORY, nodes, null));
+    SurvivingReplicas directory = survivorsOf(new GroupHosts(ReplicaGroup.DIRECTORY, nodes, null));
     if (directory.nodes().equals(nodes)) {
       int from =
           directory
@@ -288,13 +294,15 @@ final class ForcedRecovery {
   /** Returns whether the directory has taken the declaration. */
   private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
     if (removal == null) {
-      removal = new Petition(Stream.concat(Stream.of(verb), nodes.stream()).toList(), secret);
+      removal =
+          new ChangeSubmission(
+              Stream.concat(Stream.of(verb), nodes.stream()).toList(), clusterSecret);
     }
-    Ruling ruling = removal.put(cluster, ONE_TRY);
-    if (ruling.result() == Ruling.State.PENDING) {
+    ChangeReport changeReport = removal.put(cluster, ONE_TRY);
+    if (changeReport.result() == ChangeReport.State.PENDING) {
       return false;
     }
-    Petition.requireDone(ruling);
+    ChangeSubmission.requireDone(changeReport);
     removal = null;
     return true;
   }
@@ -345,7 +353,10 @@ final class ForcedRecovery {
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =
-          newest.holders().stream().filter(states::containsKey).limit(Layout.REPLICAS).toList();
+          newest.holders().stream()
+              .filter(states::containsKey)
+              .limit(InitialPlacement.REPLICAS)
+              .toList();
       if (members.isEmpty()) {
         throw new Exit(Exit.FAILED, "no surviving node may hold the directory.");
       }
@@ -417,9 +428,9 @@ final class ForcedRecovery {
   private boolean haveNotedTheirLoss(List<SurvivingReplicas> all) {
     boolean anyServes = all.stream().anyMatch(it -> it.missed() && it.isServing());
     return all.stream()
-        .filter(it -> anyServes && it.group().group() != Group.DIRECTORY)
+        .filter(it -> anyServes && it.group().group() != ReplicaGroup.DIRECTORY)
         .flatMap(shard -> shard.logs().stream().filter(ReplicaLog::leading))
-        .map(log -> call(log.node(), List.of("LOSS", log.group(), name), Stored.LastLoss.class))
+        .map(log -> call(log.node(), List.of("LOSS", log.group(), name), ShardRow.LastLoss.class))
         .filter(noted -> noted.name() != name)
         .toList()
         .isEmpty();
@@ -460,7 +471,8 @@ final class ForcedRecovery {
   private <T> T call(int node, List<?> step, Class<T> answer) {
     var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
     step.forEach(word -> command.add(word.toString()));
-    try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
+    try (var client =
+        Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
         return Json.read(json, answer);

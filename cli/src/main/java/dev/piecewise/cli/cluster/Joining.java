@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
@@ -41,14 +41,14 @@ final class Joining {
    * The cluster, with this node in it. The description is kept in the data folder, so that a
    * restart needs neither the directory nor the contact.
    */
-  ClusterConfig enter(Path data, TuningOptions tuning, Secret secret)
+  ClusterConfig enter(Path data, TuningOptions tuning, ClusterSecret clusterSecret)
       throws IOException, InterruptedException {
     Path file = data.resolve("cluster.json");
     if (Files.exists(file)) {
       return Folders.readConfig(file);
     }
     ClusterConfig.Member self = self();
-    ClusterConfig config = Survey.configAt(Exit.onBadInput(() -> Address.parse(contact)));
+    ClusterConfig config = ClusterSnapshot.configAt(Exit.onBadInput(() -> Address.parse(contact)));
     requireAllowed(tuning, config);
     if (idIn(config).isEmpty()) {
       if (Files.exists(data.resolve("owner"))) {
@@ -56,8 +56,9 @@ final class Joining {
             Exit.BAD_INPUT, data + " is another node's folder: a new node needs an empty one.");
       }
       Ports.requireFree(List.of(self));
-      Petition.requireDone(Petition.toJoin(self, secret).put(Survey.of(config), LIMIT));
-      config = Survey.of(config).config();
+      ChangeSubmission.requireDone(
+          ChangeSubmission.toJoin(self, clusterSecret).put(ClusterSnapshot.of(config), LIMIT));
+      config = ClusterSnapshot.of(config).config();
     }
     if (idIn(config).isEmpty()) {
       throw new Exit(Exit.FAILED, "this node has joined, but no node says so yet: start it again.");

@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.KeySource;
 import java.io.IOException;
@@ -47,7 +47,7 @@ final class LoadOptions {
           : Optional.ofNullable(accounts)
               .map(count -> Exit.onBadInput(() -> new LedgerKeys(count)));
     } catch (IOException failure) {
-      throw Cargo.refusal(failure);
+      throw BulkLoader.refusal(failure);
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.cluster.Status.Health;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.NodeReport;
@@ -54,7 +54,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     try (var _ = folder.lock()) {
       Optional<ClusterConfig> before = folder.config();
       ClusterConfig shaped = shape.applyTo(before);
-      String name = keys.map(it -> Cargo.nameFor(shaped.name(), it)).orElse(shaped.name());
+      String name = keys.map(it -> BulkLoader.nameFor(shaped.name(), it)).orElse(shaped.name());
       var cluster = new LocalCluster(folder, shaped.named(name), tenure);
       cluster.provideSecret();
       if (before.isEmpty()) {
@@ -115,10 +115,13 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       throws IOException, InterruptedException {
     var member = Ports.member(id, config.node(0).client().port(), coordinatorOnly).asJoined();
     Ports.requireFree(List.of(member));
-    Survey survey = survey();
-    boolean taken = id < survey.config().nodes().size() && !survey.config().node(id).equals(member);
-    Petition join = Petition.toJoin(member, folder.secretFile().read());
-    if (taken || Petition.requireDone(join.put(survey, Joining.LIMIT)).node() != id) {
+    ClusterSnapshot clusterSnapshot = survey();
+    boolean taken =
+        id < clusterSnapshot.config().nodes().size()
+            && !clusterSnapshot.config().node(id).equals(member);
+    ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
+    if (taken
+        || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =
@@ -191,8 +194,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     return new NodeProcess(folder, id).find();
   }
 
-  public Survey survey() {
-    return Survey.of(config);
+  public ClusterSnapshot survey() {
+    return ClusterSnapshot.of(config);
   }
 
   /** Unlike the nodes themselves, this knows the folder and process of one that does not answer. */
@@ -205,8 +208,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     return statusBy(survey().forDiagnosis());
   }
 
-  private Status statusBy(Survey survey) {
-    return survey.status(id -> process(id).map(ProcessHandle::pid), folder::data);
+  private Status statusBy(ClusterSnapshot clusterSnapshot) {
+    return clusterSnapshot.status(id -> process(id).map(ProcessHandle::pid), folder::data);
   }
 
   /** The first status that satisfies a condition, if one does within a time. */
@@ -275,7 +278,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   /** The original of a copied folder has its name and its ports, and answers in its place. */
   private List<Integer> silentAmong(List<Integer> ids) {
-    Map<Integer, NodeReport> reports = Survey.reportsOf(config, ids);
+    Map<Integer, NodeReport> reports = ClusterSnapshot.reportsOf(config, ids);
     reports.forEach(
         (id, report) -> {
           if (!report.data().equals(folder.data(id).toString())

@@ -1,13 +1,13 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.participant.Stored.Stretch;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.ShardRow.CollectedRange;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Sign;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
-import dev.piecewise.store.server.node.Remains;
-import dev.piecewise.store.server.node.Remains.Kind;
-import dev.piecewise.store.server.node.Remains.Sign;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,10 +102,10 @@ final class Losses {
   private record Source(int shard, int node, long after, long upTo) {}
 
   /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
-  private record Damaged(int shard, Span slots, Optional<Source> source, boolean serving) {}
+  private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {}
 
   /** What a damaged shard will still have. */
-  private record Kept(long forgottenBelow, Set<Stretch> thinned, Set<Attempt> votes) {
+  private record Kept(long forgottenBelow, Set<CollectedRange> thinned, Set<AttemptId> votes) {
     boolean has(Sign sign) {
       return sign.attempt().stamp() < forgottenBelow
           || votes.contains(sign.attempt())
@@ -113,12 +113,12 @@ final class Losses {
     }
   }
 
-  private final BiFunction<Integer, List<?>, Remains> nodes;
+  private final BiFunction<Integer, List<?>, AttemptEvidence> nodes;
   private final ForcedRecovery.Listener listener;
   private final Set<Damaged> listed = new HashSet<>();
   private final Set<Record> told = new HashSet<>();
 
-  Losses(BiFunction<Integer, List<?>, Remains> nodes, ForcedRecovery.Listener listener) {
+  Losses(BiFunction<Integer, List<?>, AttemptEvidence> nodes, ForcedRecovery.Listener listener) {
     this.nodes = nodes;
     this.listener = listener;
   }
@@ -134,14 +134,15 @@ final class Losses {
     long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
     var search = new Search(kept);
     long forgottenBelow = 0;
-    var thinned = new HashSet<Stretch>();
+    var thinned = new HashSet<CollectedRange>();
     for (SurvivingReplicas shard : groups) {
       Optional<Source> source = shard.group().slots() == null ? Optional.empty() : sourceOf(shard);
       if (source.isPresent()) {
         Consumer<Sign> reader = sign -> search.take(source.get().shard(), sign);
         forgottenBelow =
             Math.max(
-                forgottenBelow, read(source.get(), leastStamp, Remains.FROM_IDS, thinned, reader));
+                forgottenBelow,
+                read(source.get(), leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
       }
     }
     search.found.keySet().removeAll(search.refused);
@@ -150,7 +151,7 @@ final class Losses {
       long goneBelow =
           thinned.stream()
               .filter(it -> !it.keepsAll(shard.slots()))
-              .mapToLong(Stretch::below)
+              .mapToLong(CollectedRange::below)
               .reduce(forgottenBelow, Math::max);
       String gap = goneBelow > kept.get(shard).forgottenBelow() ? timeOf(goneBelow) : null;
       var unknown =
@@ -165,8 +166,8 @@ final class Losses {
 
   /** Gathers the signs of the attempts that some damaged shard lacks. */
   private static final class Search {
-    final SortedMap<Attempt, Transaction> found = new TreeMap<>();
-    final Set<Attempt> refused = new HashSet<>();
+    final SortedMap<AttemptId, Transaction> found = new TreeMap<>();
+    final Set<AttemptId> refused = new HashSet<>();
     final Map<Damaged, Kept> kept;
     boolean tooMany;
 
@@ -175,10 +176,10 @@ final class Losses {
     }
 
     void take(int shard, Sign sign) {
-      Attempt attempt = sign.attempt();
+      AttemptId attemptId = sign.attempt();
       if (sign.kind() == Kind.NO) {
         if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && it.serving())) {
-          refused.add(attempt);
+          refused.add(attemptId);
         }
         return;
       }
@@ -189,7 +190,7 @@ final class Losses {
               .map(Damaged::shard)
               .sorted()
               .toList();
-      Transaction before = found.get(attempt);
+      Transaction before = found.get(attemptId);
       if (lostOn.isEmpty()) {
         return;
       } else if (before == null && found.size() == MOST_LISTED) {
@@ -200,14 +201,14 @@ final class Losses {
       keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
       String id = sign.id() == null && before != null ? before.id() : sign.id();
       found.put(
-          attempt,
+          attemptId,
           new Transaction(
-              attempt.toString(), timeOf(attempt.stamp()), id, sign.slots(), lostOn, keys));
+              attemptId.toString(), timeOf(attemptId.stamp()), id, sign.slots(), lostOn, keys));
     }
   }
 
   private Kept keptBy(Damaged shard) {
-    var votes = new HashSet<Attempt>();
+    var votes = new HashSet<AttemptId>();
     Consumer<Sign> reader =
         sign -> {
           // A shard that serves may have refused an attempt since it lost its yes.
@@ -215,9 +216,12 @@ final class Losses {
             votes.add(sign.attempt());
           }
         };
-    var thinned = new HashSet<Stretch>();
+    var thinned = new HashSet<CollectedRange>();
     long forgottenBelow =
-        shard.source().map(it -> read(it, 0, Remains.FROM_VOTES, thinned, reader)).orElse(0L);
+        shard
+            .source()
+            .map(it -> read(it, 0, AttemptEvidence.FROM_VOTES, thinned, reader))
+            .orElse(0L);
     return new Kept(forgottenBelow, thinned, votes);
   }
 
@@ -229,13 +233,13 @@ final class Losses {
       Source source,
       long leastStamp,
       String firstRow,
-      Set<Stretch> thinned,
+      Set<CollectedRange> thinned,
       Consumer<Sign> reader) {
     long forgottenBelow = 0;
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
       for (String next = log ? Long.toString(source.after() + 1) : firstRow; next != null; ) {
-        Remains page =
+        AttemptEvidence page =
             nodes.apply(
                 source.node(),
                 log

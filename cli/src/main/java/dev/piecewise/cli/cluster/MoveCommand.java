@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -46,8 +46,8 @@ public final class MoveCommand implements Callable<Integer> {
         && !(shard.matches("\\d{1,10}") && Long.parseLong(shard) <= Integer.MAX_VALUE)) {
       throw new Exit(Exit.BAD_INPUT, "there is no shard " + shard + ".");
     }
-    int id = Group.idOf(shard);
-    String subject = id == Group.DIRECTORY ? "The directory" : "Shard " + id;
+    int id = ReplicaGroup.idOf(shard);
+    String subject = id == ReplicaGroup.DIRECTORY ? "The directory" : "Shard " + id;
     if (where.unpin) {
       return change.make(List.of("UNPIN", id), _ -> subject + " is not pinned.");
     } else if (where.to.size() > 9) {

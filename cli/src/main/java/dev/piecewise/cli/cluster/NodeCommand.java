@@ -1,16 +1,16 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
-import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.Bootstrap;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
+import dev.piecewise.store.server.node.ClusterBootstrap;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
-import dev.piecewise.store.server.node.Keeper;
+import dev.piecewise.store.server.node.ConfigSource;
 import dev.piecewise.store.server.node.KeySource;
-import dev.piecewise.store.server.node.Provenance;
+import dev.piecewise.store.server.node.NodeSupervisor;
 import dev.piecewise.store.server.node.StoreNode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -126,9 +126,11 @@ public final class NodeCommand implements Callable<Integer> {
     if (joining == null ? givenId == null : givenId != null || found) {
       throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
     }
-    Secret secret = secretOption.secret();
+    ClusterSecret clusterSecret = secretOption.secret();
     ClusterConfig given =
-        joining == null ? Exit.onBadInput(this::described) : joining.enter(data, tuning, secret);
+        joining == null
+            ? Exit.onBadInput(this::described)
+            : joining.enter(data, tuning, clusterSecret);
     ClusterConfig config = Exit.onBadInput(() -> tuned(given));
     int id =
         joining == null
@@ -148,8 +150,8 @@ public final class NodeCommand implements Callable<Integer> {
               + " \"founding\".");
     }
     if (found) {
-      try (Cargo cargo = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
-        StoreNode.found(config, id, data, Optional.ofNullable(cargo));
+      try (BulkLoader bulkLoader = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
+        StoreNode.found(config, id, data, Optional.ofNullable(bulkLoader));
       }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
@@ -164,26 +166,32 @@ public final class NodeCommand implements Callable<Integer> {
     if (untilEndOfInput) {
       Thread.ofPlatform().daemon().name("input").start(ended);
     }
-    var bootstrap = new Bootstrap(config, id, data, secret);
+    var clusterBootstrap = new ClusterBootstrap(config, id, data, clusterSecret);
     // A node that has joined takes its description from the very folder that is in question.
-    Optional<ClusterConfig> founded = bootstrap.run(joining != null, ended::isDone);
+    Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
     if (founded.isEmpty()) {
       return Exit.HELD;
     }
-    Provenance provenance = joining == null ? Provenance.OPERATOR : Provenance.JOIN;
-    Keeper.keep(
+    ConfigSource configSource = joining == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
+    NodeSupervisor.keep(
         data,
         onFailure ->
             StoreNode.start(
-                founded.get(), provenance, bootstrap.isConfirmed(), id, data, secret, onFailure));
+                founded.get(),
+                configSource,
+                clusterBootstrap.isConfirmed(),
+                id,
+                data,
+                clusterSecret,
+                onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
-    bootstrap.awaitConfirmation(ended::isDone);
+    clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();
     return Exit.HELD;
   }
 
-  private Cargo pack(ClusterConfig config, int id, KeySource keys) {
-    String name = Cargo.nameFor(config.name(), keys);
+  private BulkLoader pack(ClusterConfig config, int id, KeySource keys) {
+    String name = BulkLoader.nameFor(config.name(), keys);
     if (!name.equals(config.name())) {
       throw new Exit(
           Exit.BAD_INPUT,
@@ -194,9 +202,9 @@ public final class NodeCommand implements Callable<Integer> {
       // Once it holds the sorted keys, it is no longer empty, and would keep its permissions.
       Folders.occupy(data);
     } catch (IOException failure) {
-      throw Cargo.refusal(failure);
+      throw BulkLoader.refusal(failure);
     }
-    return Cargo.pack(config, List.of(id), keys, data.resolve(Cargo.SCRATCH));
+    return BulkLoader.pack(config, List.of(id), keys, data.resolve(BulkLoader.SCRATCH));
   }
 
   private ClusterConfig described() {

@@ -3,8 +3,8 @@ package dev.piecewise.cli.cluster;
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Endpoints;
-import dev.piecewise.runtime.net.Secret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.OperatorToken;
 import java.io.IOException;
@@ -18,10 +18,11 @@ public final class Operators {
    * Connects, and logs in once the node has proved itself. Ends the verb if the node has another
    * secret.
    */
-  public static Client connect(Address node, Secret secret, Duration silence) throws IOException {
+  public static Client connect(Address node, ClusterSecret clusterSecret, Duration silence)
+      throws IOException {
     var client = new Client(node.resolve(), silence);
     try {
-      var token = new OperatorToken(secret);
+      var token = new OperatorToken(clusterSecret);
       var connection = new Endpoints(client.localAddress(), client.remoteAddress());
       String challenge = token.newChallenge(connection);
       Reply reply = client.call("PIECEWISE", "PROVE", challenge);

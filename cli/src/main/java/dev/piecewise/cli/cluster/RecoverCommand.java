@@ -1,8 +1,8 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
@@ -62,7 +62,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Survey cluster = Survey.of(target.config()).withUnreached();
+    ClusterSnapshot cluster = ClusterSnapshot.of(target.config()).withUnreached();
     requireAccountedFor(cluster);
     if (!accepted) {
       throw new Exit(
@@ -105,8 +105,8 @@ public final class RecoverCommand implements Callable<Integer> {
             writes.sentences().forEach(progress::println);
           }
         };
-    Secret secret = target.secret();
-    var recovery = new ForcedRecovery(cluster, secret, lost, deadline, listener);
+    ClusterSecret clusterSecret = target.secret();
+    var recovery = new ForcedRecovery(cluster, clusterSecret, lost, deadline, listener);
     recovery.run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
@@ -120,7 +120,7 @@ public final class RecoverCommand implements Callable<Integer> {
     ShardReconciliation.Report reconciliation =
         ShardReconciliation.run(
             cluster,
-            secret,
+            clusterSecret,
             recovery,
             deadline,
             line -> {
@@ -140,11 +140,11 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   /** Until then, a restart of a group that was not forced would wait for its removed member. */
-  private static void awaitDropOfRemoved(Survey cluster, Instant deadline)
+  private static void awaitDropOfRemoved(ClusterSnapshot cluster, Instant deadline)
       throws InterruptedException {
     ClusterConfig config = cluster.config();
     while (true) {
-      Survey now = Survey.of(config);
+      ClusterSnapshot now = ClusterSnapshot.of(config);
       config = now.config();
       if (!now.reports().isEmpty() && !now.listsRemovedNodes()) {
         return;
@@ -159,7 +159,7 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   /** A node that is merely away may have the only copy of a write, or of the latest topology. */
-  private void requireAccountedFor(Survey cluster) {
+  private void requireAccountedFor(ClusterSnapshot cluster) {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     }
@@ -186,7 +186,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private static String describe(ForcedRecovery.Forced forced) {
     return "%s restarts from node %d, on nodes %s: %s."
         .formatted(
-            forced.group() == Group.DIRECTORY ? "The directory" : "Shard " + forced.group(),
+            forced.group() == ReplicaGroup.DIRECTORY ? "The directory" : "Shard " + forced.group(),
             forced.from(),
             forced.members(),
             switch (forced.loss()) {

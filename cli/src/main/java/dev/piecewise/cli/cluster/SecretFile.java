@@ -3,7 +3,7 @@ package dev.piecewise.cli.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +28,13 @@ public record SecretFile(Path path) {
   }
 
   /** Ends the verb unless the file holds a secret. */
-  public Secret read() {
+  public ClusterSecret read() {
     try (var in = Files.newInputStream(path)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length == 0 || bytes.length > MAX_BYTES) {
         throw new Exit(Exit.BAD_INPUT, "the secret in " + path + " is empty, or over 1 MiB.");
       }
-      return new Secret(bytes);
+      return new ClusterSecret(bytes);
     } catch (IOException _) {
       throw new Exit(
           Exit.BAD_INPUT, "cannot read the cluster's secret from " + path + ": see --secret-file.");
@@ -43,6 +43,6 @@ public record SecretFile(Path path) {
 
   /** Fills the file with a new secret. */
   void draw() throws IOException {
-    Folders.write(path, HexFormat.of().formatHex(Secret.randomBytes()).getBytes(US_ASCII));
+    Folders.write(path, HexFormat.of().formatHex(ClusterSecret.randomBytes()).getBytes(US_ASCII));
   }
 }

@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -23,7 +23,7 @@ public class SecretOption {
   }
 
   /** Ends the verb if there is none. */
-  Secret secret() {
+  ClusterSecret secret() {
     return givenSecret()
         .orElseThrow(
             () ->

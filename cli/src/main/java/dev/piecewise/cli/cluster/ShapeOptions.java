@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.piecewise.cli.Exit;
 import dev.piecewise.store.server.node.ClusterConfig;
-import dev.piecewise.store.server.node.Founding;
+import dev.piecewise.store.server.node.ClusterIdentity;
 import dev.piecewise.store.server.node.Tuning;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -73,7 +73,7 @@ public final class ShapeOptions {
             requireNonNullElse(port, 7400),
             Tuning.DEFAULT);
     // One command prepares every folder, so the nodes need not agree on an id among themselves.
-    return config.foundedAs(Founding.draw(config.tuning()));
+    return config.foundedAs(ClusterIdentity.draw(config.tuning()));
   }
 
   /** A script that repeats the founding flags still works once nodes have been added. */

@@ -2,13 +2,13 @@ package dev.piecewise.cli.cluster;
 
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.participant.Reconciler.UnrecordedSplit;
+import dev.piecewise.store.server.node.ChangeReport;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.ReconciliationReport;
 import dev.piecewise.store.server.node.ReconciliationReport.Slots;
 import dev.piecewise.store.server.node.ReconciliationReport.Transaction;
-import dev.piecewise.store.server.node.Ruling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,26 +52,27 @@ final class ShardReconciliation {
     }
   }
 
-  private final Survey cluster;
-  private final Secret secret;
+  private final ClusterSnapshot cluster;
+  private final ClusterSecret clusterSecret;
   private final Consumer<String> progress;
   private final Set<UnrecordedSplit> announced = new HashSet<>();
   private final String runId = UUID.randomUUID().toString();
   private final Set<Slots> slots = new LinkedHashSet<>();
   private final Map<String, Transaction> transactions = new LinkedHashMap<>();
-  private final Map<UnrecordedSplit, Petition> splits = new HashMap<>();
+  private final Map<UnrecordedSplit, ChangeSubmission> splits = new HashMap<>();
   private final Map<UnrecordedSplit, Instant> firstRefusals = new HashMap<>();
 
-  private ShardReconciliation(Survey cluster, Secret secret, Consumer<String> progress) {
+  private ShardReconciliation(
+      ClusterSnapshot cluster, ClusterSecret clusterSecret, Consumer<String> progress) {
     this.progress = progress;
     this.cluster = cluster;
-    this.secret = secret;
+    this.clusterSecret = clusterSecret;
   }
 
   /** Goes through the nodes that answered the survey, and changes to the next if one fails. */
   static Report run(
-      Survey cluster,
-      Secret secret,
+      ClusterSnapshot cluster,
+      ClusterSecret clusterSecret,
       ForcedRecovery recovery,
       Instant deadline,
       Consumer<String> progress)
@@ -79,7 +80,7 @@ final class ShardReconciliation {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     }
-    return new ShardReconciliation(cluster, secret, progress).runUntil(deadline, recovery);
+    return new ShardReconciliation(cluster, clusterSecret, progress).runUntil(deadline, recovery);
   }
 
   private Report runUntil(Instant deadline, ForcedRecovery recovery) throws InterruptedException {
@@ -131,16 +132,18 @@ final class ShardReconciliation {
    * was behind, the directory has the split already and changes nothing.
    */
   private Optional<String> order(UnrecordedSplit split) throws InterruptedException {
-    Ruling ruling =
+    ChangeReport changeReport =
         splits
             .computeIfAbsent(
                 split,
-                it -> new Petition(List.of("RESPLIT", it.shard(), it.at(), it.child()), secret))
+                it ->
+                    new ChangeSubmission(
+                        List.of("RESPLIT", it.shard(), it.at(), it.child()), clusterSecret))
             .put(cluster, SPLIT_WAIT);
-    if (ruling.result() != Ruling.State.PENDING) {
+    if (changeReport.result() != ChangeReport.State.PENDING) {
       splits.remove(split);
     }
-    if (ruling.reason() == null) {
+    if (changeReport.reason() == null) {
       return Optional.empty();
     }
     Instant since = firstRefusals.computeIfAbsent(split, _ -> Instant.now());
@@ -148,11 +151,12 @@ final class ShardReconciliation {
         ? Optional.empty()
         : Optional.of(
             "shard %d has to be split at slot %d again, but %s"
-                .formatted(split.shard(), split.at(), ruling.reason()));
+                .formatted(split.shard(), split.at(), changeReport.reason()));
   }
 
   private Optional<ReconciliationReport> poll(int node) {
-    try (var client = Operators.connect(cluster.config().node(node).client(), secret, SILENCE)) {
+    try (var client =
+        Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
       return client.call("PIECEWISE", "RECONCILE", runId) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.read(json, ReconciliationReport.class))
           : Optional.empty();

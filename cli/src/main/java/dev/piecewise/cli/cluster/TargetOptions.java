@@ -1,7 +1,7 @@
 package dev.piecewise.cli.cluster;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.util.Optional;
@@ -26,11 +26,11 @@ public final class TargetOptions extends FolderOption {
     if (dir != null) {
       throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
     }
-    return Survey.configAt(Exit.onBadInput(() -> Address.parse(connect)));
+    return ClusterSnapshot.configAt(Exit.onBadInput(() -> Address.parse(connect)));
   }
 
   @Override
-  Secret secret() {
+  ClusterSecret secret() {
     return connect == null ? folder().secretFile().read() : super.secret();
   }
 
@@ -42,6 +42,6 @@ public final class TargetOptions extends FolderOption {
   Status status() {
     return connect == null
         ? LocalCluster.in(folder()).diagnose()
-        : Survey.of(config()).forDiagnosis().status();
+        : ClusterSnapshot.of(config()).forDiagnosis().status();
   }
 }

@@ -1,10 +1,10 @@
 package dev.piecewise.cli.conform;
 
 import dev.piecewise.checker.conform.Conformance;
-import dev.piecewise.checker.conform.Finding;
-import dev.piecewise.checker.conform.Finding.Verdict;
+import dev.piecewise.checker.conform.ConformanceResult;
+import dev.piecewise.checker.conform.ConformanceResult.Verdict;
 import dev.piecewise.cli.Exit;
-import dev.piecewise.runtime.record.Gap;
+import dev.piecewise.runtime.record.RecordingGap;
 import dev.piecewise.store.proof.conform.StoreRecording;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,21 +37,25 @@ public record ConformReport(
     long began = System.nanoTime();
     Duration cpuBefore = cpu();
     StoreRecording store = null;
-    List<Finding> findings;
+    List<ConformanceResult> findings;
     try {
       store = new StoreRecording(folders);
       findings = new Conformance(out, out).check(store.subjects(threads));
-    } catch (Gap gap) {
+    } catch (RecordingGap recordingGap) {
       findings =
           List.of(
-              new Finding(
-                  Conformance.GAP, Verdict.INCONCLUSIVE, 0, gap.getMessage(), Optional.empty()));
+              new ConformanceResult(
+                  Conformance.GAP,
+                  Verdict.INCONCLUSIVE,
+                  0,
+                  recordingGap.getMessage(),
+                  Optional.empty()));
     } catch (IllegalArgumentException rejection) {
       throw new Exit(Exit.BAD_INPUT, rejection.getMessage() + ".");
     }
     return new ConformReport(
         word(Conformance.verdictOf(findings)),
-        findings.stream().mapToLong(Finding::messages).sum(),
+        findings.stream().mapToLong(ConformanceResult::messages).sum(),
         store == null ? 0 : store.recording().bytes(),
         store != null && store.recording().isGrowing(),
         (System.nanoTime() - began) / 1e9,
@@ -66,7 +70,7 @@ public record ConformReport(
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
-  private static Model model(Finding it) {
+  private static Model model(ConformanceResult it) {
     String excerpt = it.excerpt().map(Path::toString).orElse(null);
     return new Model(it.name(), word(it.verdict()), it.messages(), it.detail(), excerpt);
   }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
-import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.module.PrimitivePiece;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,8 +67,8 @@ public record PlanPage(
   private static List<String> names(Stream<Piece> pieces, boolean ofModels) {
     return pieces
         .flatMap(piece -> piece.composition().parts().stream())
-        .filter(part -> part.model() == ofModels)
-        .map(Part::name)
+        .filter(primitivePiece -> primitivePiece.model() == ofModels)
+        .map(PrimitivePiece::name)
         .distinct()
         .toList();
   }

@@ -2,9 +2,9 @@ package dev.piecewise.cli.view;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
-import dev.piecewise.checker.conform.Excerpt;
-import dev.piecewise.checker.film.Film;
+import dev.piecewise.checker.conform.ViolationExcerpt;
 import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.visualize.TraceFrames;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.check.ReplayCommand;
 import dev.piecewise.cli.cluster.Folders;
@@ -36,7 +36,7 @@ public final class ViewCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.isRegularFile(file) && Excerpt.isOne(file)) {
+    if (Files.isRegularFile(file) && ViolationExcerpt.isOne(file)) {
       throw new Exit(Exit.BAD_INPUT, "this is part of a cluster's recording: use replay.");
     }
     try {
@@ -46,7 +46,7 @@ public final class ViewCommand implements Callable<Integer> {
       }
       String name = file.getFileName().toString().replaceFirst("(\\.trace)?$", ".html");
       Path page = out == null ? Folders.home().resolve("pages").resolve(name) : out;
-      Page.write(page, Film.of(check, file), "trace", "diagram", "states");
+      Page.write(page, TraceFrames.of(check, file), "trace", "diagram", "states");
       spec.commandLine().getOut().println(page);
       return Exit.HELD;
     } catch (DamagedTrace damaged) {

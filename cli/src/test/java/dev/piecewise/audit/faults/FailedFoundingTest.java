@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.cli.audit.OwnVerbs;
+import dev.piecewise.cli.audit.InProcessSubcommands;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ class FailedFoundingTest {
     Optional<DiskShim> shim = DiskShim.buildIn(dir);
     assumeTrue(shim.isPresent(), "needs a C compiler");
     shim.get().begin(trouble, "*/log/*.log", 0);
-    var command = new ArrayList<>(new OwnVerbs().launcher());
+    var command = new ArrayList<>(new InProcessSubcommands().launcher());
     command.addAll(List.of("node", "--found", "--id=0", "--data=" + dir.resolve("node")));
     command.addAll(List.of("--cluster=books", "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);

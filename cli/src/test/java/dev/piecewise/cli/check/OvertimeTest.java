@@ -9,7 +9,7 @@ import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
-import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.machine.Context;
@@ -61,15 +61,16 @@ public class OvertimeTest {
   @Test
   void codeIsHashedOnlyForAVerdictThatIsWorthRemembering() {
     var said = new ArrayList<String>();
-    var memory = new Memory(folder, said::add);
+    var cachedVerdicts = new CachedVerdicts(folder, said::add);
     Check check = Check.named("idle");
-    var entries = List.of(Memory.observed(new Catalogue.Entry(check, UNKNOWABLE.getClass())));
+    var entries =
+        List.of(CachedVerdicts.observed(new Catalogue.Entry(check, UNKNOWABLE.getClass())));
 
-    memory.learn(
-        entries, ended(check, Verdict.INCONCLUSIVE, Allowance.OUT_OF_TIME), Optional.empty());
+    cachedVerdicts.learn(
+        entries, ended(check, Verdict.INCONCLUSIVE, ResourceLimits.OUT_OF_TIME), Optional.empty());
     assertThat(said).noneMatch(line -> line.contains("never remembered"));
 
-    memory.learn(entries, ended(check, Verdict.EXHAUSTED, "one state"), Optional.empty());
+    cachedVerdicts.learn(entries, ended(check, Verdict.EXHAUSTED, "one state"), Optional.empty());
     assertThat(said).anyMatch(line -> line.contains("never remembered"));
   }
 
@@ -83,7 +84,7 @@ public class OvertimeTest {
   void noFactoryIsCalledToReportThatNothingWasReached() {
     var made = new AtomicInteger();
     Check check = Check.named("idle").of(idle(made::incrementAndGet));
-    new Memory(folder, _ -> {})
+    new CachedVerdicts(folder, _ -> {})
         .reportCoverage(
             List.of(new Catalogue.Entry(check, UNKNOWABLE.getClass())),
             JsonNodeFactory.instance.arrayNode());

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.memory.ClassPath;
-import dev.piecewise.checker.memory.Fingerprints;
+import dev.piecewise.checker.cache.ClassPath;
+import dev.piecewise.checker.cache.CodeFingerprints;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.bugs.Bugs;
@@ -97,13 +97,13 @@ class StoreDriftTest {
       urls.add(entry.toUri().toURL());
     }
     try (var loader = new URLClassLoader(urls.toArray(URL[]::new), null)) {
-      var before = Fingerprints.ofThisProcess();
-      var after = new Fingerprints(loader, new ClassPath(path));
+      var before = CodeFingerprints.ofThisProcess();
+      var after = new CodeFingerprints(loader, new ClassPath(path));
       return Suite.all().stream()
           .map(Suite::getClass)
           .filter(
               suite ->
-                  !(before.of(suite) instanceof Fingerprints.Hash hash
+                  !(before.of(suite) instanceof CodeFingerprints.Hash hash
                       && hash.equals(after.of(suite))))
           .map(Class::getSimpleName)
           .toList();

@@ -6,10 +6,10 @@ import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.FrameBatcher;
 import dev.piecewise.runtime.net.Network;
-import dev.piecewise.runtime.net.Outbox;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.net.InetSocketAddress;
@@ -41,22 +41,24 @@ class AbsurdPeerTest implements Network.Listener {
         client.call("SET", "kept", "yes");
       }
       stranger.meet(0, config.node(0).peer().resolve());
-      Outbox outbox = stranger.newOutbox();
+      FrameBatcher frameBatcher = stranger.newOutbox();
 
       // Once in the log, this would stop the node at every start.
-      outbox.add(new Envelope(Log.REPLICA.at(0, "0"), new Log.Propose(1, "no batch")));
+      frameBatcher.add(new Envelope(Log.REPLICA.at(0, "0"), new Log.Propose(1, "no batch")));
       // These would erase the shard, or have its host believe that it is gone.
-      outbox.add(new Envelope(Tenancy.TENANT.at(0, "0"), new Tenancy.Leave(false)));
-      outbox.add(new Envelope(Log.OWNER.at(0, "0"), new Log.Erased()));
-      outbox.add(new Envelope(Tenancy.LANDLORD.at(0), new Tenancy.Left(0)));
-      outbox.flush();
+      frameBatcher.add(
+          new Envelope(ReplicaLifecycle.TENANT.at(0, "0"), new ReplicaLifecycle.Leave(false)));
+      frameBatcher.add(new Envelope(Log.OWNER.at(0, "0"), new Log.Erased()));
+      frameBatcher.add(new Envelope(ReplicaLifecycle.LANDLORD.at(0), new ReplicaLifecycle.Left(0)));
+      frameBatcher.flush();
       cluster.await(
           "they are dropped",
           _ -> cluster.marks("runtime: messages from afar to a local interface", 0) == 4);
 
-      var headless = new Raft.Append(9, 66, null, List.of(), 0, 0, 0, Optional.empty(), null);
-      outbox.add(new Envelope(Raft.PEER.at(0, "0"), headless));
-      outbox.flush();
+      var headless =
+          new Raft.AppendEntries(9, 66, null, List.of(), 0, 0, 0, Optional.empty(), null);
+      frameBatcher.add(new Envelope(Raft.PEER.at(0, "0"), headless));
+      frameBatcher.flush();
       while (!Files.readString(folder.log(0)).contains("serves again")) {
         Thread.sleep(50);
       }

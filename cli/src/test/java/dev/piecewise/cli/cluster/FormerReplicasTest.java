@@ -136,8 +136,8 @@ class FormerReplicasTest {
       cluster.await(
           "node 3 has the latest topology",
           _ -> {
-            Survey survey = grown.survey();
-            return survey.reports().get(3).epoch() == survey.atlas().epoch();
+            ClusterSnapshot clusterSnapshot = grown.survey();
+            return clusterSnapshot.reports().get(3).epoch() == clusterSnapshot.atlas().epoch();
           });
       (directoryDown ? List.of(0, 1, 2, 4, 5) : FORMER).forEach(cluster::kill);
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.cli.Exit;
-import dev.piecewise.cli.audit.OwnVerbs;
+import dev.piecewise.cli.audit.InProcessSubcommands;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,7 +49,7 @@ class HeapTest {
   /** No JVM starts with these options, so this harms no machine if it fails. */
   @Test
   void upRefusesBeforeItFounds() throws Exception {
-    var command = new ArrayList<>(new OwnVerbs().launcher());
+    var command = new ArrayList<>(new InProcessSubcommands().launcher());
     command.addAll(List.of("up", "--dir=" + dir, "--port=" + Ports.freeFor(3)));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("PIECEWISE_NODE_OPTIONS", "-Xms1000t -Xmx1g");

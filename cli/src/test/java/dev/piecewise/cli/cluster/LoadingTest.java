@@ -7,7 +7,7 @@ import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.StoreNode;
@@ -63,13 +63,13 @@ class LoadingTest {
   @Test
   void aSecondLoadLeavesTheFirstAlone() throws IOException {
     var keys = new CommandFiles(List.of(Path.of(file("keys", "SET a 1\n"))));
-    String name = Cargo.nameFor("books", keys);
+    String name = BulkLoader.nameFor("books", keys);
     var config = new ClusterConfig(name, 1, List.of(Ports.member(0, 7400, false)), null);
     Path data = dir.resolve("data");
-    Path scratch = data.resolve(Cargo.SCRATCH);
+    Path scratch = data.resolve(BulkLoader.SCRATCH);
 
-    try (Cargo first = Cargo.pack(config, List.of(0), keys, scratch)) {
-      assertThatThrownBy(() -> Cargo.pack(config, List.of(0), keys, scratch))
+    try (BulkLoader first = BulkLoader.pack(config, List.of(0), keys, scratch)) {
+      assertThatThrownBy(() -> BulkLoader.pack(config, List.of(0), keys, scratch))
           .hasMessageContaining("in use by another load");
 
       StoreNode.found(config, 0, data, Optional.of(first));
@@ -85,7 +85,8 @@ class LoadingTest {
     Process writer = new ProcessBuilder("sh", "-c", feed, pipe.toString()).start();
     try {
       String name =
-          Cargo.nameFor("books", new CommandFiles(List.of(Path.of(file("same", "SET a 1\n")))));
+          BulkLoader.nameFor(
+              "books", new CommandFiles(List.of(Path.of(file("same", "SET a 1\n")))));
       found(name, "--load", pipe.toString()).isRefused("is not a regular file");
     } finally {
       writer.destroyForcibly().waitFor();
@@ -97,7 +98,7 @@ class LoadingTest {
   void aFileThatChangesAfterItsDigestFoundsNothing() throws IOException {
     var keys = new CommandFiles(List.of(Path.of(file("keys", "SET a 1\n"))));
     var member = NodeCommand.member("127.0.0.1:1,127.0.0.1:2", false);
-    var config = new ClusterConfig(Cargo.nameFor("books", keys), 2, List.of(member), null);
+    var config = new ClusterConfig(BulkLoader.nameFor("books", keys), 2, List.of(member), null);
     var folder = new ClusterFolder(Files.createDirectory(dir.resolve("cluster")));
     for (String changed : List.of("SET a 2\n", "", "SET a 1\nSET b 2\n")) {
       file("keys", changed);

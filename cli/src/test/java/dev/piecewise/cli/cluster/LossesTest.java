@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.piecewise.cli.cluster.Losses.Transaction;
 import dev.piecewise.cli.cluster.Losses.Unknown;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.participant.Stored.Stretch;
-import dev.piecewise.store.replication.History;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.ShardRow.CollectedRange;
+import dev.piecewise.store.replication.RecoveryHistory;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Sign;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
-import dev.piecewise.store.server.node.Remains;
-import dev.piecewise.store.server.node.Remains.Kind;
-import dev.piecewise.store.server.node.Remains.Sign;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +26,7 @@ class LossesTest {
   private final List<List<Sign>> signs =
       List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final long[] forgottenBelow = new long[3];
-  private final Map<Integer, List<Stretch>> thinned = new HashMap<>();
+  private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
 
@@ -85,9 +85,9 @@ class LossesTest {
   /** Shard 2 went out first, and the other two went on deleting the votes that did not name it. */
   @Test
   void votesThatWereThinnedCountAsForgotten() {
-    var stretch = new Stretch(0, 60, List.of(new Span(20, 29)));
-    thinned.put(0, List.of(stretch));
-    thinned.put(1, List.of(stretch));
+    var collectedRange = new CollectedRange(0, 60, List.of(new SlotRange(20, 29)));
+    thinned.put(0, List.of(collectedRange));
+    thinned.put(1, List.of(collectedRange));
     show(0, 5, Kind.OUTCOME, List.of(0, 10));
     show(0, 6, Kind.OUTCOME, List.of(0, 10, 20));
     list();
@@ -98,7 +98,7 @@ class LossesTest {
   }
 
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
-    signs.get(shard).add(new Sign(new Attempt(stamp, 0, 0), kind, slots, null, List.of(keys)));
+    signs.get(shard).add(new Sign(new AttemptId(stamp, 0, 0), kind, slots, null, List.of(keys)));
   }
 
   /** A second listing must repeat nothing. */
@@ -131,16 +131,16 @@ class LossesTest {
   }
 
   /** All signs are in the log, one on each page. */
-  private Remains page(List<?> step) {
+  private AttemptEvidence page(List<?> step) {
     int shard = (Integer) step.get(1);
     int index =
         step.getFirst().equals("LOG")
             ? Integer.parseInt((String) step.get(3)) - 1
             : Integer.MAX_VALUE;
     return index < signs.get(shard).size()
-        ? new Remains(
+        ? new AttemptEvidence(
             Integer.toString(index + 2), 0, List.of(), List.of(signs.get(shard).get(index)))
-        : new Remains(
+        : new AttemptEvidence(
             null, forgottenBelow[shard], thinned.getOrDefault(shard, List.of()), List.of());
   }
 
@@ -148,7 +148,7 @@ class LossesTest {
     List<Integer> voters = List.of(0, 1, 2);
     boolean leads = shard == 0;
     return new SurvivingReplicas(
-        new GroupHosts(shard, voters, new Span(10 * shard, 10 * shard + 9)),
+        new GroupHosts(shard, voters, new SlotRange(10 * shard, 10 * shard + 9)),
         List.of(
             new ReplicaLog(
                 shard,
@@ -168,7 +168,7 @@ class LossesTest {
                 9,
                 0,
                 0,
-                History.NONE,
+                RecoveryHistory.NONE,
                 null,
                 List.of())));
   }

@@ -3,8 +3,8 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.wire.Client;
-import dev.piecewise.audit.wire.Courier;
 import dev.piecewise.audit.wire.Reply;
+import dev.piecewise.audit.wire.RetryingClient;
 import dev.piecewise.cli.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,7 +39,8 @@ class LostCoordinatorTest {
         var load = new Background(cluster);
         var doomed = cluster.connect(DOOMED);
         var survivors =
-            new Courier(cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
+            new RetryingClient(
+                cluster.forClients().nodes().subList(0, DOOMED), 0, TestCluster.PATIENCE)) {
       load.awaitCommits();
       beginWrites(doomed);
       switch (fate) {

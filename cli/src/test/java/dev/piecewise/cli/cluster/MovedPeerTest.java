@@ -41,7 +41,7 @@ class MovedPeerTest {
       nodes.await(
           "node 2 knows the new address, and node 1 leads again",
           () ->
-              Survey.configAt(joiner.client()).node(1).equals(moved)
+              ClusterSnapshot.configAt(joiner.client()).node(1).equals(moved)
                   && nodes.status().shards().stream()
                       .anyMatch(it -> Objects.equals(it.leader(), 1)));
       assertThat(nodes.call(2, "MSET", "a", "1", "b", "1")).isEqualTo(new Reply.Status("OK"));
@@ -87,7 +87,8 @@ class MovedPeerTest {
       nodes.start(0);
       nodes.start(1);
       nodes.await(
-          "both nodes answer", () -> Survey.of(config.withNodes(after)).reports().size() == 2);
+          "both nodes answer",
+          () -> ClusterSnapshot.of(config.withNodes(after)).reports().size() == 2);
       Verb.run(
               "recover",
               "--connect",

@@ -157,7 +157,7 @@ class PlacementTest {
     }
   }
 
-  private Survey survey() {
+  private ClusterSnapshot survey() {
     return LocalCluster.in(new ClusterFolder(dir)).survey();
   }
 

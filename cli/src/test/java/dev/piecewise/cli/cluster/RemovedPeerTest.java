@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
+import dev.piecewise.runtime.net.FrameBatcher;
 import dev.piecewise.runtime.net.Network;
-import dev.piecewise.runtime.net.Outbox;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.nio.file.Path;
@@ -59,13 +59,15 @@ class RemovedPeerTest implements Network.Listener {
     try (var network = new Network(settings, RecordingPlan.codec(), this)) {
       network.meet(0, config.node(0).peer().resolve());
       network.listen();
-      Outbox outbox = network.newOutbox();
+      FrameBatcher frameBatcher = network.newOutbox();
       long before = cluster.marks(DROPPED, 0);
       topology.clear();
       do {
-        outbox.add(new Envelope(Shard.at(0, 0), new Shard.Probe(Shard.CLIENT.at(LOST, "0"))));
-        outbox.add(new Envelope(Post.HOST.at(0), new Post.Query(LOST, 0, 1)));
-        outbox.flush();
+        frameBatcher.add(new Envelope(Shard.at(0, 0), new Shard.Probe(Shard.CLIENT.at(LOST, "0"))));
+        frameBatcher.add(
+            new Envelope(
+                DirectoryProtocol.HOST.at(0), new DirectoryProtocol.TopologyQuery(LOST, 0, 1)));
+        frameBatcher.flush();
       } while (topology.poll(1, SECONDS) == null);
 
       cluster.await(
@@ -82,7 +84,7 @@ class RemovedPeerTest implements Network.Listener {
 
   @Override
   public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
-    (to.face().equals(Post.HOST) ? topology : anythingElse).add(to);
+    (to.face().equals(DirectoryProtocol.HOST) ? topology : anythingElse).add(to);
   }
 
   @Override

@@ -8,11 +8,11 @@ import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.cli.audit.OwnVerbs;
-import dev.piecewise.runtime.net.Inquiry;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.cli.audit.InProcessSubcommands;
+import dev.piecewise.runtime.net.ClusterIdQuery;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.Cargo;
+import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.OperatorToken;
@@ -42,7 +42,7 @@ class SecretTest {
 
   @Test
   void theTokenIsTheDocumentedOne() {
-    assertThat(new OperatorToken(new Secret("key".getBytes(UTF_8))).text())
+    assertThat(new OperatorToken(new ClusterSecret("key".getBytes(UTF_8))).text())
         .isEqualTo("69f1813e9d1ab1bf63b46c9b3be7e87764a66afe49839528aa25c46e8ed3c42a");
   }
 
@@ -85,16 +85,16 @@ class SecretTest {
 
       withoutEnvironment("split", 0, "--dir", dir).succeeds();
       Verb.run("split", 0, "--connect", node.client(), "--secret-file", file).succeeds();
-      Secret secret = folder.secretFile().read();
-      try (var operator = Operators.connect(node.client(), secret, TestCluster.PATIENCE)) {
+      ClusterSecret clusterSecret = folder.secretFile().read();
+      try (var operator = Operators.connect(node.client(), clusterSecret, TestCluster.PATIENCE)) {
         String far = "h".repeat(256) + ":1";
         assertThat(operator.call("PIECEWISE", "CHANGE", "1", "JOIN", far, far + "0", "true"))
             .isEqualTo(new Reply.Failure("ERR a host's name has at most 255 bytes"));
       }
-      keepsTheTokenFromARelay(node, secret);
+      keepsTheTokenFromARelay(node, clusterSecret);
       String arguments = cluster.process(0).orElseThrow().info().commandLine().orElseThrow();
       assertThat(arguments + Files.readString(folder.log(0)))
-          .doesNotContain(Files.readString(file), new OperatorToken(secret).text());
+          .doesNotContain(Files.readString(file), new OperatorToken(clusterSecret).text());
     } finally {
       Verb.run("down", "--dir", dir);
     }
@@ -105,7 +105,7 @@ class SecretTest {
     Path data = Files.createDirectory(home.resolve("data"));
     Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
     Path keys = Files.writeString(home.resolve("keys"), "SET k v\n");
-    String name = Cargo.nameFor("c", new CommandFiles(List.of(keys)));
+    String name = BulkLoader.nameFor("c", new CommandFiles(List.of(keys)));
     Object[] cluster = {"--cluster", name, "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"};
 
     Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--load", keys).succeeds();
@@ -114,17 +114,19 @@ class SecretTest {
   }
 
   /** The relay passes on what the verb says first, and then answers as if all were well. */
-  private static void keepsTheTokenFromARelay(Member node, Secret secret) throws Exception {
+  private static void keepsTheTokenFromARelay(Member node, ClusterSecret clusterSecret)
+      throws Exception {
     try (var relay = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         var onward = new Client(node.client().resolve(), TestCluster.PATIENCE)) {
       var place = new Address("127.0.0.1", relay.getLocalPort());
-      var verb = new FutureTask<>(() -> Operators.connect(place, secret, TestCluster.PATIENCE));
+      var verb =
+          new FutureTask<>(() -> Operators.connect(place, clusterSecret, TestCluster.PATIENCE));
       Thread.startVirtualThread(verb);
       try (Socket victim = relay.accept()) {
         var heard = new BufferedReader(new InputStreamReader(victim.getInputStream(), UTF_8));
         List<String> words =
             heard.lines().filter(line -> !line.matches("[*$].*")).limit(3).toList();
-        assertThat(words).doesNotContain(new OperatorToken(secret).text());
+        assertThat(words).doesNotContain(new OperatorToken(clusterSecret).text());
         assertThat(onward.call(words).toString()).contains("WRONGPASS");
         victim.getOutputStream().write("+OK\r\n".getBytes(UTF_8));
         assertThat(heard.readLine()).isNull();
@@ -135,10 +137,11 @@ class SecretTest {
 
   private static void refusesStrangers(Member node) throws IOException {
     var stranger = new InetSocketAddress("127.0.9.66", 0);
-    assertThat(Inquiry.ask(Secret.draw(), stranger, 0, node.peer().resolve())).isEmpty();
+    assertThat(ClusterIdQuery.ask(ClusterSecret.draw(), stranger, 0, node.peer().resolve()))
+        .isEmpty();
     try (var client = new Client(node.client().resolve(), TestCluster.PATIENCE)) {
       assertThat(PlacementTest.insist(client, "SET", "k", "v")).isEqualTo(new Reply.Status("OK"));
-      client.call("AUTH", "operator", new OperatorToken(Secret.draw()).text());
+      client.call("AUTH", "operator", new OperatorToken(ClusterSecret.draw()).text());
       for (String order : List.of("CHANGE 1 LOST 0", "recover LOST 0", "RECONCILE x")) {
         assertThat(client.call(("PIECEWISE " + order).split(" ", -1)).toString())
             .contains("NOPERM");
@@ -148,7 +151,7 @@ class SecretTest {
 
   /** Runs a verb in a process that lacks the secret that all other tests share. */
   private static Verb withoutEnvironment(Object... arguments) throws Exception {
-    var command = new ArrayList<>(new OwnVerbs().launcher());
+    var command = new ArrayList<>(new InProcessSubcommands().launcher());
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     var builder = new ProcessBuilder(command);
     builder.environment().remove(SecretFile.VARIABLE);

@@ -113,7 +113,7 @@ final class SeparateNodes implements AutoCloseable {
   }
 
   Status status() {
-    return Survey.of(config).status();
+    return ClusterSnapshot.of(config).status();
   }
 
   void awaitAllUp() throws Exception {

@@ -3,8 +3,8 @@ package dev.piecewise.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.cluster.ForcedRecovery.Loss;
-import dev.piecewise.store.contracts.log.Origin;
-import dev.piecewise.store.replication.History;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.replication.RecoveryHistory;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
@@ -57,7 +57,7 @@ class SurvivingReplicasTest {
             7,
             7,
             20,
-            History.NONE,
+            RecoveryHistory.NONE,
             null,
             List.of());
     var hosts = new GroupHosts(0, OLD, null);
@@ -92,7 +92,7 @@ class SurvivingReplicasTest {
             23,
             3,
             0,
-            History.NONE,
+            RecoveryHistory.NONE,
             null,
             List.of());
     var table =
@@ -114,7 +114,7 @@ class SurvivingReplicasTest {
             0,
             5,
             0,
-            History.NONE,
+            RecoveryHistory.NONE,
             null,
             List.of());
 
@@ -143,7 +143,7 @@ class SurvivingReplicasTest {
             5,
             5,
             0,
-            History.NONE,
+            RecoveryHistory.NONE,
             null,
             List.of());
 
@@ -155,17 +155,17 @@ class SurvivingReplicasTest {
 
   @Test
   void onlyAnOperatorChoosesBetweenTwoCommittedHistories() {
-    var tuesday = new Origin(5, 3, 0, 1, 100, false);
-    var wednesday = new Origin(5, 3, 1, 2, 200, false);
+    var tuesday = new RecoveryPoint(5, 3, 0, 1, 100, false);
+    var wednesday = new RecoveryPoint(5, 3, 1, 2, 200, false);
     assertThat(survivors(log(0, 9, tuesday), log(1, 8, wednesday)).rivals())
         .containsExactly(List.of(0), List.of(1));
   }
 
   @Test
   void aLogThatWasForcedFromATableAloneIsNoRivalOfTheOthers() {
-    var forced = new Origin(1000, 1000, 0, 1, 200, true);
+    var forced = new RecoveryPoint(1000, 1000, 0, 1, 200, true);
     SurvivingReplicas replicas =
-        survivors(log(0, 1000, forced), log(1, 8, new Origin(5, 3, 1, 2, 100, false)));
+        survivors(log(0, 1000, forced), log(1, 8, new RecoveryPoint(5, 3, 1, 2, 100, false)));
     assertThat(replicas.rivals()).isEmpty();
     assertThat(replicas.best().orElseThrow().node()).isZero();
   }
@@ -173,7 +173,7 @@ class SurvivingReplicasTest {
   /** Shard 1 cites what shard 0 has lost, but may have been split off after an earlier loss. */
   @Test
   void theShardsThatMayHaveBeenSplitOffSinceALossShareIt() {
-    assertThat(missedIfShardZeroHas(List.of(log(0, 1, new Origin(0, 0, 0, 0, 0, false)))))
+    assertThat(missedIfShardZeroHas(List.of(log(0, 1, new RecoveryPoint(0, 0, 0, 0, 0, false)))))
         .containsExactly(0, 1, 2, 3, 4);
   }
 
@@ -201,16 +201,16 @@ class SurvivingReplicasTest {
   void onlyABlankChildWhoseFoundingHasLostANodeIsLeftToItsParent() {
     var founding = List.of(new OpenSplit(7, 0, 1, true, false, false, null));
     var receiving = List.of(new OpenSplit(7, 0, 1, false, false, false, null));
-    var origin = new Origin(0, 0, 0, 0, 0, false);
-    SurvivingReplicas blank = survivors(log(0, 0, origin), log(1, 0, origin));
-    SurvivingReplicas used = survivors(log(0, 0, origin), log(1, 1, origin));
+    var recoveryPoint = new RecoveryPoint(0, 0, 0, 0, 0, false);
+    SurvivingReplicas blank = survivors(log(0, 0, recoveryPoint), log(1, 0, recoveryPoint));
+    SurvivingReplicas used = survivors(log(0, 0, recoveryPoint), log(1, 1, recoveryPoint));
 
     assertThat(blank.isLeftToItsParent(founding, List.of(2))).isTrue();
     assertThat(survivors().isLeftToItsParent(founding, OLD)).isTrue();
     assertThat(used.isLeftToItsParent(founding, List.of(2))).isFalse();
     assertThat(blank.isLeftToItsParent(receiving, List.of(2))).isFalse();
     assertThat(blank.isLeftToItsParent(founding, List.of())).isFalse();
-    assertThat(survivors(log(0, 0, origin)).isLeftToItsParent(founding, List.of(2)))
+    assertThat(survivors(log(0, 0, recoveryPoint)).isLeftToItsParent(founding, List.of(2)))
         .as("node 1 has yet to show its replica")
         .isFalse();
   }
@@ -234,7 +234,7 @@ class SurvivingReplicasTest {
         9,
         9,
         0,
-        History.NONE,
+        RecoveryHistory.NONE,
         null,
         List.of(shard));
   }
@@ -243,7 +243,7 @@ class SurvivingReplicasTest {
     return new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(logs));
   }
 
-  private static ReplicaLog log(int node, long last, Origin origin) {
+  private static ReplicaLog log(int node, long last, RecoveryPoint recoveryPoint) {
     return new ReplicaLog(
         0,
         node,
@@ -262,8 +262,8 @@ class SurvivingReplicasTest {
         last,
         last,
         0,
-        new History(List.of(origin)),
-        origin,
+        new RecoveryHistory(List.of(recoveryPoint)),
+        recoveryPoint,
         List.of());
   }
 
@@ -294,7 +294,7 @@ class SurvivingReplicasTest {
         5,
         5,
         0,
-        History.NONE,
+        RecoveryHistory.NONE,
         null,
         List.of());
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.audit.wire.Client;
 import dev.piecewise.audit.wire.Reply;
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.cli.audit.OwnVerbs;
+import dev.piecewise.cli.audit.InProcessSubcommands;
 import dev.piecewise.cli.wire.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,7 +123,7 @@ class WrongClockTest {
 
   /** Runs a verb in a process whose clock is ahead. The nodes that it starts inherit that clock. */
   private void launch(String... verb) throws IOException, InterruptedException {
-    var command = new ArrayList<>(new OwnVerbs().launcher());
+    var command = new ArrayList<>(new InProcessSubcommands().launcher());
     command.addAll(List.of(verb));
     command.addAll(List.of("--dir", dir.toString()));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);

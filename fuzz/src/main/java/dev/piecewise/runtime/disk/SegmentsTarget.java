@@ -32,12 +32,13 @@ public final class SegmentsTarget implements Target {
     write(folder, pieces.stream().skip(1).limit(MOST_BLOCKS).toList());
     damage(folder, ByteBuffer.wrap(pieces.getFirst()));
     var indexes = new HashMap<String, LogIndex>();
-    var segments = new Segments(folder, SETTINGS);
+    var segmentFiles = new SegmentFiles(folder, SETTINGS);
     try {
       try {
-        segments.recover(
-            (block, bytes) ->
-                Edits.replay(block, bytes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)));
+        segmentFiles.recover(
+            (logBlock, bytes) ->
+                LogRecordFormat.replay(
+                    logBlock, bytes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)));
       } catch (DamagedDisk _) {
         salvage(folder);
         return;
@@ -46,9 +47,9 @@ public final class SegmentsTarget implements Target {
       for (LogIndex index : indexes.values()) {
         index.scan(Bytes.EMPTY, END, Integer.MAX_VALUE).forEach(row -> row.location().read());
       }
-      segments.verify(Files::newInputStream);
+      segmentFiles.verify(Files::newInputStream);
     } finally {
-      segments.close();
+      segmentFiles.close();
     }
   }
 
@@ -60,26 +61,27 @@ public final class SegmentsTarget implements Target {
     } catch (DamagedDisk _) {
       return;
     }
-    var segments = new Segments(copy, SETTINGS);
+    var segmentFiles = new SegmentFiles(copy, SETTINGS);
     try {
-      segments.recover((block, bytes) -> Edits.replay(block, bytes, LogIndex::new));
+      segmentFiles.recover(
+          (logBlock, bytes) -> LogRecordFormat.replay(logBlock, bytes, LogIndex::new));
     } finally {
-      segments.close();
+      segmentFiles.close();
     }
   }
 
   private static void write(Path folder, List<byte[]> payloads) throws IOException {
-    var segments = new Segments(folder, SETTINGS);
-    segments.extend();
+    var segmentFiles = new SegmentFiles(folder, SETTINGS);
+    segmentFiles.extend();
     for (int at = 0; at < payloads.size(); at++) {
       if (at == 2) {
-        segments.extend();
+        segmentFiles.extend();
       }
-      var block = new Block(new byte[Segment.PAGE_BYTES]);
-      block.append(payloads.get(at), 0, payloads.get(at).length);
-      block.writeTo(segments.newest(), 0);
+      var logBlock = new LogBlock(new byte[Segment.PAGE_BYTES]);
+      logBlock.append(payloads.get(at), 0, payloads.get(at).length);
+      logBlock.writeTo(segmentFiles.newest(), 0);
     }
-    segments.close();
+    segmentFiles.close();
   }
 
   /** A flip names a page, a byte near its start, and bits. No bits means a cut there. */

@@ -24,12 +24,17 @@ import java.util.List;
 public final class FramesTarget implements Target, Network.Listener {
   private static final Interface<String> FACE = Interface.of("face", String.class);
 
-  private final Secret secret = Secret.draw();
+  private final ClusterSecret clusterSecret = ClusterSecret.draw();
   private final Codec codec = Codec.of(List.of(FACE), List.of());
   private final Network network =
       new Network(
           new Network.Settings(
-              "c", secret, 0, new InetSocketAddress(0), Duration.ofSeconds(1), Duration.ZERO),
+              "c",
+              clusterSecret,
+              0,
+              new InetSocketAddress(0),
+              Duration.ofSeconds(1),
+              Duration.ZERO),
           codec,
           this);
 
@@ -38,8 +43,8 @@ public final class FramesTarget implements Target, Network.Listener {
 
   @Override
   public void run(byte[] input) {
-    var channel = new EmbeddedChannel(new Link(network, null));
-    var handshake = Handshake.dialling(secret, 0, Endpoints.ofDialled(channel));
+    var channel = new EmbeddedChannel(new PeerConnection(network, null));
+    var handshake = Handshake.dialling(clusterSecret, 0, Endpoints.ofDialled(channel));
     channel.writeInbound(handshake.challenge());
     ByteBuf challenge = channel.readOutbound();
     channel.writeInbound(handshake.take(Frames.take(challenge, Hello.MAX_BYTES)).orElseThrow());

@@ -17,12 +17,14 @@ public final class HandshakesTarget implements Target {
   private static final Endpoints ENDS =
       new Endpoints(new InetSocketAddress(1), new InetSocketAddress(2));
 
-  private final Secret secret = Secret.draw();
+  private final ClusterSecret clusterSecret = ClusterSecret.draw();
 
   @Override
   public void run(byte[] input) {
     for (Handshake side :
-        List.of(Handshake.dialling(secret, 0, ENDS), Handshake.listening(secret, 0, ENDS))) {
+        List.of(
+            Handshake.dialling(clusterSecret, 0, ENDS),
+            Handshake.listening(clusterSecret, 0, ENDS))) {
       try {
         for (byte[] piece : Pieces.of(input)) {
           if (piece.length > 0) {

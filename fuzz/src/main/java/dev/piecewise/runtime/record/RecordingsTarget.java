@@ -32,13 +32,14 @@ public final class RecordingsTarget implements Target {
   public void run(byte[] input) throws IOException {
     List<byte[]> pieces = Pieces.of(input);
     byte[] records = recordsOf(pieces.subList(1, pieces.size()));
-    ByteBuffer head = ByteBuffer.allocate(Head.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    head.putLong(Head.Field.CLOSED.ordinal() * Long.BYTES, 1);
-    head.putLong(Head.Field.WRITTEN.ordinal() * Long.BYTES, records.length);
-    head.putLong(Head.Field.DRAINED.ordinal() * Long.BYTES, records.length);
+    ByteBuffer head = ByteBuffer.allocate(RecordingHeader.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    head.putLong(RecordingHeader.Field.CLOSED.ordinal() * Long.BYTES, 1);
+    head.putLong(RecordingHeader.Field.WRITTEN.ordinal() * Long.BYTES, records.length);
+    head.putLong(RecordingHeader.Field.DRAINED.ordinal() * Long.BYTES, records.length);
     head.put(pieces.getFirst());
     // With another version, nothing else would be read.
-    head.putLong(Head.Field.FORMAT.ordinal() * Long.BYTES, Head.FORMAT_VERSION);
+    head.putLong(
+        RecordingHeader.Field.FORMAT.ordinal() * Long.BYTES, RecordingHeader.FORMAT_VERSION);
 
     Path folder = Scratch.folder();
     Path life = Files.createDirectory(folder.resolve("life-1"));
@@ -48,7 +49,7 @@ public final class RecordingsTarget implements Target {
     Files.write(life.resolve("ring"), records);
     try {
       new Recording(List.of(folder), codec).read(_ -> true, _ -> true);
-    } catch (Gap _) {
+    } catch (RecordingGap _) {
       // Reported.
     }
     try {
@@ -66,10 +67,12 @@ public final class RecordingsTarget implements Target {
         records.write(piece, 1, piece.length - 1);
       } else if (piece.length >= 2) {
         byte[] payload = Arrays.copyOfRange(piece, 2, piece.length);
-        Kind kind = Kind.values()[Math.floorMod(piece[0], Kind.values().length)];
-        var header = new byte[Records.HEADER_BYTES];
-        int sum = Records.sumOf(payload, payload.length);
-        Records.putHeader(ByteBuffer.wrap(header), stamp++, kind, piece[1], payload.length, sum);
+        RecordKind recordKind =
+            RecordKind.values()[Math.floorMod(piece[0], RecordKind.values().length)];
+        var header = new byte[RecordStream.HEADER_BYTES];
+        int sum = RecordStream.sumOf(payload, payload.length);
+        RecordStream.putHeader(
+            ByteBuffer.wrap(header), stamp++, recordKind, piece[1], payload.length, sum);
         records.writeBytes(header);
         records.writeBytes(payload);
       }
@@ -81,8 +84,8 @@ public final class RecordingsTarget implements Target {
   public List<byte[]> seeds() {
     Bytes message = Bytes.wrap(codec.encode(new Envelope(FACE.at(0), "subject")));
     var pieces = new ArrayList<>(List.of(new byte[0]));
-    for (Kind kind : Kind.values()) {
-      pieces.add(Bytes.wrap(new byte[] {(byte) kind.ordinal(), 0}).concat(message).unwrap());
+    for (RecordKind recordKind : RecordKind.values()) {
+      pieces.add(Bytes.wrap(new byte[] {(byte) recordKind.ordinal(), 0}).concat(message).unwrap());
     }
     return List.of(
         Pieces.join(pieces.toArray(byte[][]::new)), Pieces.join(new byte[72], pieces.get(1)));

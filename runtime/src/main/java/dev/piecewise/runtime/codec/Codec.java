@@ -23,16 +23,16 @@ public final class Codec {
   /** Two bytes can ask for an object, so a value's size alone does not bound the heap it takes. */
   private static final int MOST_FIELDS = 1 << 23;
 
-  private final Catalog catalog;
-  private final Shape anyValue;
-  private final Shape references;
+  private final TypeRegistry typeRegistry;
+  private final TypeSerializer anyValue;
+  private final TypeSerializer references;
   private final int envelopeNumber;
 
-  private Codec(Catalog catalog) {
-    this.catalog = catalog;
-    this.anyValue = new OpenShape(catalog, Object.class);
-    this.references = catalog.entryFor(Ref.class).shape();
-    this.envelopeNumber = catalog.entryFor(Envelope.class).number();
+  private Codec(TypeRegistry typeRegistry) {
+    this.typeRegistry = typeRegistry;
+    this.anyValue = new PolymorphicSerializer(typeRegistry, Object.class);
+    this.references = typeRegistry.entryFor(Ref.class).shape();
+    this.envelopeNumber = typeRegistry.entryFor(Envelope.class).number();
   }
 
   /**
@@ -47,7 +47,7 @@ public final class Codec {
       Collection<? extends Interface<?>> interfaces,
       Collection<? extends Class<?>> types,
       TypeNumbers numbers) {
-    return new Codec(new Catalog(interfaces, types, numbers));
+    return new Codec(new TypeRegistry(interfaces, types, numbers));
   }
 
   /** A codec with {@link TypeNumbers#DERIVED} numbers, for tests and examples. */
@@ -58,7 +58,7 @@ public final class Codec {
 
   /** Every type that has a number. */
   public Set<Class<?>> types() {
-    return catalog.types();
+    return typeRegistry.types();
   }
 
   /** An encoder for the use of one thread. */
@@ -83,7 +83,7 @@ public final class Codec {
     return decode(anyValue, bytes, offset, length);
   }
 
-  static Object decode(Shape anyValue, byte[] bytes, int offset, int length) {
+  static Object decode(TypeSerializer anyValue, byte[] bytes, int offset, int length) {
     try {
       if (length > MOST_FIELDS) {
         requireFewFields(CodedInputStream.newInstance(bytes, offset, length));
@@ -103,7 +103,8 @@ public final class Codec {
         throw new MalformedValue("a value has too many parts");
       }
       int tag = in.readTag();
-      if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_START_GROUP && !Shape.isEnd(tag)) {
+      if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_START_GROUP
+          && !TypeSerializer.isEnd(tag)) {
         in.skipField(tag);
       }
     }
@@ -117,11 +118,11 @@ public final class Codec {
   public Ref<?> addressOf(byte[] bytes, int offset, int length) {
     try {
       CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
-      Shape.expectTag(in, Shape.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
+      TypeSerializer.expectTag(in, TypeSerializer.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
       if (in.readFixed32() != envelopeNumber) {
         throw new MalformedValue("not an envelope");
       }
-      Shape.expectTag(in, Shape.FIRST_FIELD, references.wireType());
+      TypeSerializer.expectTag(in, TypeSerializer.FIRST_FIELD, references.wireType());
       return (Ref<?>) references.read(in, 1);
     } catch (IOException e) {
       throw new MalformedValue("not in the wire format", e);
@@ -130,7 +131,7 @@ public final class Codec {
 
   /** Every fact that the bytes depend on, one to a line and sorted, for a test to pin. */
   public List<String> schema() {
-    return catalog.facts();
+    return typeRegistry.facts();
   }
 
   /** The lines of an earlier {@link #schema} that no longer hold. Empty means compatible. */

@@ -14,12 +14,12 @@ public final class Encoder {
   private static final int FIRST_BYTES = 8 << 10;
   private static final int RETAINED_BYTES = 2 << 20;
 
-  private final Shape anyValue;
+  private final TypeSerializer anyValue;
   private byte[] array = new byte[FIRST_BYTES];
   private final ByteBuffer packingSpace = ByteBuffer.allocate(FIRST_BYTES);
   private int length;
 
-  Encoder(Shape anyValue) {
+  Encoder(TypeSerializer anyValue) {
     this.anyValue = anyValue;
   }
 
@@ -55,7 +55,7 @@ public final class Encoder {
     return Arrays.copyOf(array, encoded);
   }
 
-  Shape anyValue() {
+  TypeSerializer anyValue() {
     return anyValue;
   }
 

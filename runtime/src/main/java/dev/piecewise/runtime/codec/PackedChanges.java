@@ -26,14 +26,14 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
     void deleteRange(Bytes from, Bytes to);
   }
 
-  private final Shape anyValue;
+  private final TypeSerializer anyValue;
   private final byte[] bytes;
   private final int size;
 
   /** Racing threads would each decode an equal list. */
   private List<Disk.Change> decoded;
 
-  private PackedChanges(Shape anyValue, byte[] bytes, int size) {
+  private PackedChanges(TypeSerializer anyValue, byte[] bytes, int size) {
     this.anyValue = anyValue;
     this.bytes = bytes;
     this.size = size;
@@ -72,7 +72,7 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
   }
 
   /** Vets the lengths, but not the values. */
-  static PackedChanges read(Shape anyValue, byte[] bytes) {
+  static PackedChanges read(TypeSerializer anyValue, byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     int size = 0;
     for (; in.remaining() >= HEADER_BYTES; size++) {

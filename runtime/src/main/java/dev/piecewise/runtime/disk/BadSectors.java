@@ -78,7 +78,7 @@ public final class BadSectors {
         copy.write(bytes);
       }
     }
-    Folders.force(to);
+    DurableFiles.force(to);
   }
 
   private static boolean canRead(FileChannel file, ByteBuffer buffer, long position) {
@@ -93,6 +93,6 @@ public final class BadSectors {
 
   /** The system's own message does not say which file it was. */
   static IOException naming(Path file, IOException failure) {
-    return new IOException(file + " cannot be read: " + Folders.explain(failure), failure);
+    return new IOException(file + " cannot be read: " + DurableFiles.explain(failure), failure);
   }
 }

@@ -37,18 +37,18 @@ final class GroupCommit {
   private static final long LONGEST_SPACING_NANOS = 2_000_000;
 
   /** Where some bytes were put. */
-  record Place(Block block, int offset) {}
+  record Place(LogBlock block, int offset) {}
 
-  private record Batch(Block block, int writes, long oldestNeeded, List<Runnable> waiters) {}
+  private record Batch(LogBlock block, int writes, long oldestNeeded, List<Runnable> waiters) {}
 
-  private final Segments segments;
+  private final SegmentFiles segmentFiles;
   private final Duration syncDelay;
   private final Runnable onNewSegment;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition wanted = lock.newCondition();
 
   // Guarded by the lock.
-  private Block open = new Block(new byte[BUFFER_BYTES]);
+  private LogBlock open = new LogBlock(new byte[BUFFER_BYTES]);
   private List<Runnable> waiters = new ArrayList<>();
   private int writes;
   private long oldestNeeded;
@@ -60,11 +60,11 @@ final class GroupCommit {
   private long oldestWritten = -1;
   private boolean vouched = true;
 
-  GroupCommit(Segments segments, Duration syncDelay, Runnable onNewSegment) {
-    this.segments = segments;
+  GroupCommit(SegmentFiles segmentFiles, Duration syncDelay, Runnable onNewSegment) {
+    this.segmentFiles = segmentFiles;
     this.syncDelay = syncDelay;
     this.onNewSegment = onNewSegment;
-    this.oldestNeeded = segments.oldest().sequence();
+    this.oldestNeeded = segmentFiles.oldest().sequence();
   }
 
   /**
@@ -112,8 +112,8 @@ final class GroupCommit {
         vouched = !hasWrites;
       }
       batch.waiters().forEach(Runnable::run);
-      if (segments.newestIsFull()) {
-        segments.extend();
+      if (segmentFiles.newestIsFull()) {
+        segmentFiles.extend();
         onNewSegment.run();
       }
       long spacingNanos =
@@ -123,7 +123,7 @@ final class GroupCommit {
   }
 
   private void write(Batch batch) throws IOException, InterruptedException {
-    Segment segment = segments.newest();
+    Segment segment = segmentFiles.newest();
     byte[] buffer = batch.block().writeTo(segment, batch.oldestNeeded());
     spareBuffer = buffer.length == BUFFER_BYTES ? buffer : new byte[BUFFER_BYTES];
     oldestWritten = batch.oldestNeeded();
@@ -150,10 +150,10 @@ final class GroupCommit {
       }
       // An empty block borrows the spare buffer, since it may not be written and give one back.
       var batch =
-          new Batch(hasWrites ? open : new Block(spareBuffer), writes, oldestNeeded, waiters);
+          new Batch(hasWrites ? open : new LogBlock(spareBuffer), writes, oldestNeeded, waiters);
       writes = 0;
       if (hasWrites) {
-        open = new Block(spareBuffer);
+        open = new LogBlock(spareBuffer);
       }
       waiters = new ArrayList<>();
       congested = false;

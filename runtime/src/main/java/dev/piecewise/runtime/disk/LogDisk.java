@@ -22,8 +22,8 @@ record LogDisk(
   @Override
   public Object get(Bytes key) {
     synchronized (index) {
-      Location location = index.get(key);
-      return location == null ? null : codec.decode(location.read());
+      ValueLocation valueLocation = index.get(key);
+      return valueLocation == null ? null : codec.decode(valueLocation.read());
     }
   }
 
@@ -39,19 +39,19 @@ record LogDisk(
   @Override
   public void write(List<? extends Change> changes) {
     Encoder encoder = encoders.get();
-    Edits edits = index.newEdits();
+    LogRecordFormat logRecordFormat = index.newEdits();
     for (Change change : changes) {
       switch (change) {
         case Put(Bytes key, Object value) -> {
           int length = encoder.encode(value);
-          edits.put(key, encoder.array(), length);
+          logRecordFormat.put(key, encoder.array(), length);
         }
-        case Delete(Bytes key) -> edits.delete(key);
-        case DeleteRange(Bytes from, Bytes to) -> edits.deleteRange(from, to);
+        case Delete(Bytes key) -> logRecordFormat.delete(key);
+        case DeleteRange(Bytes from, Bytes to) -> logRecordFormat.deleteRange(from, to);
       }
     }
     synchronized (index) {
-      edits.commit(log, index);
+      logRecordFormat.commit(log, index);
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.function.BiPredicate;
  * from before they append until they have updated it, so it changes in the order of the log.
  */
 final class LogIndex {
-  record Row(Bytes key, Location location) {}
+  record Row(Bytes key, ValueLocation location) {}
 
   /** What a row takes in the log besides its owner, key and value, when it has been moved. */
   private static final int ROW_OVERHEAD_BYTES = 18;
@@ -23,10 +23,11 @@ final class LogIndex {
   private final byte[] owner;
 
   /** By the least key that each may hold. There is always one for the empty key. */
-  private final NavigableMap<Bytes, Leaf> leaves = new TreeMap<>(Map.of(Bytes.EMPTY, new Leaf()));
+  private final NavigableMap<Bytes, LogIndexLeaf> leaves =
+      new TreeMap<>(Map.of(Bytes.EMPTY, new LogIndexLeaf()));
 
   /** Takes nearly every write of a log, which is spared the search. */
-  private Map.Entry<Bytes, Leaf> last = leaves.lastEntry();
+  private Map.Entry<Bytes, LogIndexLeaf> last = leaves.lastEntry();
 
   private long liveBytes;
 
@@ -34,46 +35,46 @@ final class LogIndex {
     this.owner = owner.getBytes(UTF_8);
   }
 
-  Edits newEdits() {
-    return new Edits(owner);
+  LogRecordFormat newEdits() {
+    return new LogRecordFormat(owner);
   }
 
   /** Null if there is no such row. */
-  Location get(Bytes key) {
-    Leaf leaf = leaves.floorEntry(key).getValue();
-    int row = leaf.ceiling(key);
-    return leaf.hasKeyAt(row, key) ? leaf.location(row) : null;
+  ValueLocation get(Bytes key) {
+    LogIndexLeaf logIndexLeaf = leaves.floorEntry(key).getValue();
+    int row = logIndexLeaf.ceiling(key);
+    return logIndexLeaf.hasKeyAt(row, key) ? logIndexLeaf.location(row) : null;
   }
 
   List<Row> scan(Bytes from, Bytes to, int limit) {
     var rows = new ArrayList<Row>();
-    for (Leaf leaf : leavesOver(from, to).values()) {
-      int end = leaf.ceiling(to);
-      for (int row = leaf.ceiling(from); row < end; row++) {
+    for (LogIndexLeaf logIndexLeaf : leavesOver(from, to).values()) {
+      int end = logIndexLeaf.ceiling(to);
+      for (int row = logIndexLeaf.ceiling(from); row < end; row++) {
         if (rows.size() >= limit) {
           return rows;
         }
-        rows.add(new Row(leaf.key(row), leaf.location(row)));
+        rows.add(new Row(logIndexLeaf.key(row), logIndexLeaf.location(row)));
       }
     }
     return rows;
   }
 
-  void put(Bytes key, Location location) {
-    Map.Entry<Bytes, Leaf> entry =
+  void put(Bytes key, ValueLocation valueLocation) {
+    Map.Entry<Bytes, LogIndexLeaf> entry =
         key.compareTo(last.getKey()) >= 0 ? last : leaves.floorEntry(key);
-    Leaf leaf = entry.getValue();
-    int row = leaf.ceiling(key);
-    if (leaf.hasKeyAt(row, key)) {
-      liveBytes -= size(leaf, row, row + 1);
-      leaf.set(row, location);
+    LogIndexLeaf logIndexLeaf = entry.getValue();
+    int row = logIndexLeaf.ceiling(key);
+    if (logIndexLeaf.hasKeyAt(row, key)) {
+      liveBytes -= size(logIndexLeaf, row, row + 1);
+      logIndexLeaf.set(row, valueLocation);
     } else {
-      leaf.insert(row, key, location);
+      logIndexLeaf.insert(row, key, valueLocation);
     }
-    liveBytes += size(leaf, row, row + 1);
-    if (leaf.size() >= Leaf.MAX_ROWS) {
-      leaves.put(entry.getKey(), leaf.splitOffLowerHalf());
-      leaves.put(leaf.key(0), leaf);
+    liveBytes += size(logIndexLeaf, row, row + 1);
+    if (logIndexLeaf.size() >= LogIndexLeaf.MAX_ROWS) {
+      leaves.put(entry.getKey(), logIndexLeaf.splitOffLowerHalf());
+      leaves.put(logIndexLeaf.key(0), logIndexLeaf);
       last = leaves.lastEntry();
     }
   }
@@ -84,13 +85,13 @@ final class LogIndex {
 
   void deleteRange(Bytes from, Bytes to) {
     for (var each = leavesOver(from, to).entrySet().iterator(); each.hasNext(); ) {
-      Map.Entry<Bytes, Leaf> entry = each.next();
-      Leaf leaf = entry.getValue();
-      int start = leaf.ceiling(from);
-      int end = leaf.ceiling(to);
-      liveBytes -= size(leaf, start, end);
-      leaf.remove(start, end);
-      if (leaf.size() == 0 && entry.getKey().length() > 0) {
+      Map.Entry<Bytes, LogIndexLeaf> entry = each.next();
+      LogIndexLeaf logIndexLeaf = entry.getValue();
+      int start = logIndexLeaf.ceiling(from);
+      int end = logIndexLeaf.ceiling(to);
+      liveBytes -= size(logIndexLeaf, start, end);
+      logIndexLeaf.remove(start, end);
+      if (logIndexLeaf.size() == 0 && entry.getKey().length() > 0) {
         each.remove();
       }
     }
@@ -106,26 +107,26 @@ final class LogIndex {
   }
 
   synchronized List<Row> rowsIn(Segment segment) {
-    return rowsWhere((leaf, row) -> leaf.isIn(row, segment));
+    return rowsWhere((logIndexLeaf, row) -> logIndexLeaf.isIn(row, segment));
   }
 
-  private List<Row> rowsWhere(BiPredicate<Leaf, Integer> isWanted) {
+  private List<Row> rowsWhere(BiPredicate<LogIndexLeaf, Integer> isWanted) {
     var rows = new ArrayList<Row>();
-    for (Leaf leaf : leaves.values()) {
-      for (int row = 0; row < leaf.size(); row++) {
-        if (isWanted.test(leaf, row)) {
-          rows.add(new Row(leaf.key(row), leaf.location(row)));
+    for (LogIndexLeaf logIndexLeaf : leaves.values()) {
+      for (int row = 0; row < logIndexLeaf.size(); row++) {
+        if (isWanted.test(logIndexLeaf, row)) {
+          rows.add(new Row(logIndexLeaf.key(row), logIndexLeaf.location(row)));
         }
       }
     }
     return rows;
   }
 
-  private Map<Bytes, Leaf> leavesOver(Bytes from, Bytes to) {
+  private Map<Bytes, LogIndexLeaf> leavesOver(Bytes from, Bytes to) {
     return from.compareTo(to) < 0 ? leaves.subMap(leaves.floorKey(from), to) : Map.of();
   }
 
-  private long size(Leaf leaf, int from, int to) {
-    return leaf.bytes(from, to) + (long) (to - from) * (ROW_OVERHEAD_BYTES + owner.length);
+  private long size(LogIndexLeaf logIndexLeaf, int from, int to) {
+    return logIndexLeaf.bytes(from, to) + (long) (to - from) * (ROW_OVERHEAD_BYTES + owner.length);
   }
 }

@@ -16,10 +16,10 @@ import java.util.TreeSet;
 public final class LogSalvage {
   private static final int BLOCK_BYTES = 1 << 20;
 
-  private final Segments target;
-  private Block block = new Block(new byte[Segment.PAGE_BYTES]);
+  private final SegmentFiles target;
+  private LogBlock logBlock = new LogBlock(new byte[Segment.PAGE_BYTES]);
 
-  private LogSalvage(Segments target) {
+  private LogSalvage(SegmentFiles target) {
     this.target = target;
   }
 
@@ -30,17 +30,18 @@ public final class LogSalvage {
    */
   public static Set<String> copy(Path from, Path to, SharedLog.Settings settings)
       throws IOException {
-    var source = new Segments(from, settings);
-    var target = new Segments(to, settings);
+    var source = new SegmentFiles(from, settings);
+    var target = new SegmentFiles(to, settings);
     try {
       Map<String, LogIndex> indexes = new TreeMap<>();
       Set<String> lost = new TreeSet<>();
       source.salvage(
-          (block, bytes) ->
-              Edits.replay(block, bytes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)),
+          (logBlock, bytes) ->
+              LogRecordFormat.replay(
+                  logBlock, bytes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)),
           lost);
       indexes.keySet().removeAll(lost);
-      Folders.create(to);
+      DurableFiles.create(to);
       target.extend();
       var salvage = new LogSalvage(target);
       for (LogIndex index : indexes.values()) {
@@ -60,10 +61,10 @@ public final class LogSalvage {
   }
 
   private void put(LogIndex index, Bytes key, byte[] value) throws IOException {
-    Edits edits = index.newEdits();
-    edits.put(key, value, value.length);
-    edits.appendTo(block);
-    if (block.payloadBytes() >= BLOCK_BYTES) {
+    LogRecordFormat logRecordFormat = index.newEdits();
+    logRecordFormat.put(key, value, value.length);
+    logRecordFormat.appendTo(logBlock);
+    if (logBlock.payloadBytes() >= BLOCK_BYTES) {
       writeBlock();
     }
   }
@@ -73,6 +74,6 @@ public final class LogSalvage {
       target.newest().force();
       target.extend();
     }
-    block = new Block(block.writeTo(target.newest(), 0));
+    logBlock = new LogBlock(logBlock.writeTo(target.newest(), 0));
   }
 }

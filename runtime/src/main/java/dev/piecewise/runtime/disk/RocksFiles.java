@@ -119,9 +119,9 @@ final class RocksFiles {
 
   private static void replace(Path file, byte[] bytes) throws IOException {
     Path draft = file.resolveSibling("mended");
-    Folders.force(Files.write(draft, bytes));
+    DurableFiles.force(Files.write(draft, bytes));
     Files.move(draft, file, ATOMIC_MOVE);
-    Folders.force(file.getParent());
+    DurableFiles.force(file.getParent());
   }
 
   private static void verifyManifest(Path folder, Scrubber.Reader reader) throws IOException {

@@ -20,7 +20,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 
 /**
- * One machine's rows in the node's RocksDB, behind {@linkplain Pending write-back tables}.
+ * One machine's rows in the node's RocksDB, behind {@linkplain WriteBuffer write-back tables}.
  *
  * <p>A table is <em>sealed</em> only between writes, and then <em>spilled</em> as one batch, after
  * the ones before it. So RocksDB always holds a prefix of the writes.
@@ -35,11 +35,11 @@ final class RocksRows {
 
   /** What the rows of all the machines share. {@code share} is the bytes that each may hold. */
   record Shared(
-      Families families,
+      ColumnFamilies families,
       Codec codec,
-      Spiller spiller,
-      Reclaimer reclaimer,
-      Pages pages,
+      WriteBufferFlusher spiller,
+      SpaceReclaimer reclaimer,
+      PagePool pages,
       IntSupplier share) {}
 
   private final String owner;
@@ -47,11 +47,11 @@ final class RocksRows {
   private final Object spilling = new Object();
 
   /** The newest first. Each leaves only once RocksDB has it. */
-  private final Deque<Pending> sealed = new ConcurrentLinkedDeque<>();
+  private final Deque<WriteBuffer> sealed = new ConcurrentLinkedDeque<>();
 
   private final AtomicReference<long[]> spareIndex = new AtomicReference<>();
 
-  private Pending open;
+  private WriteBuffer open;
   private long scannedBytes;
 
   /** How much of its share the open table may take. Tables that fill alike must not spill alike. */
@@ -60,7 +60,7 @@ final class RocksRows {
   RocksRows(String owner, Shared shared) {
     this.owner = owner;
     this.shared = shared;
-    open = new Pending(0, null, shared.pages);
+    open = new WriteBuffer(0, null, shared.pages);
   }
 
   /** Null until a table has been spilled. */
@@ -129,9 +129,9 @@ final class RocksRows {
     if (open.isEmpty()) {
       return;
     }
-    Pending full = open;
+    WriteBuffer full = open;
     sealed.addFirst(full);
-    open = new Pending(full.keys(), spareIndex.getAndSet(null), shared.pages);
+    open = new WriteBuffer(full.keys(), spareIndex.getAndSet(null), shared.pages);
     scannedBytes = 0;
     fullAt = anyFullness();
     shared.spiller.add(full.bytes(), this::spill);
@@ -145,7 +145,7 @@ final class RocksRows {
   }
 
   private void spill() {
-    var spilled = new ArrayList<Pending>();
+    var spilled = new ArrayList<WriteBuffer>();
     synchronized (spilling) {
       while (!sealed.isEmpty()) {
         spill(sealed.getLast());
@@ -160,15 +160,15 @@ final class RocksRows {
   private synchronized void awaitReaders() {}
 
   /** The ranges go first: any survivor within them was written after them. */
-  private void spill(Pending pending) {
-    try (var batch = new WriteBatch(pending.bytes())) {
+  private void spill(WriteBuffer writeBuffer) {
+    try (var batch = new WriteBatch(writeBuffer.bytes())) {
       ColumnFamilyHandle family = shared.families.findOrMake(owner);
       boolean erased = false;
-      for (Pending.Range range : pending.ranges()) {
+      for (WriteBuffer.Range range : writeBuffer.ranges()) {
         erased |= range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0;
         batch.deleteRange(family, range.from().unwrap(), range.to().unwrap());
       }
-      pending.forEachSurvivor((key, value) -> add(batch, family, key, value));
+      writeBuffer.forEachSurvivor((key, value) -> add(batch, family, key, value));
       shared.families.database.write(shared.families.options.writing, batch);
       if (erased) {
         shared.reclaimer.erased(family);

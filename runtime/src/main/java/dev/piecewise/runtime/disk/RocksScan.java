@@ -7,8 +7,8 @@ import org.rocksdb.RocksIterator;
 
 /** Goes through a range of RocksDB's rows, as the write-back tables in front of it change them. */
 final class RocksScan {
-  private final List<Pending> tables;
-  private final List<Pending.Keys> pendingKeys;
+  private final List<WriteBuffer> tables;
+  private final List<WriteBuffer.Keys> pendingKeys;
   private final RocksIterator stored;
 
   /** Where the iterator stands, or null at its end. */
@@ -21,7 +21,7 @@ final class RocksScan {
    * @param tables the newest first; it does no harm if RocksDB has some of them already
    * @param stored bounded by {@code to}; null if RocksDB has nothing
    */
-  RocksScan(List<Pending> tables, RocksIterator stored, Bytes from, Bytes to)
+  RocksScan(List<WriteBuffer> tables, RocksIterator stored, Bytes from, Bytes to)
       throws RocksDBException {
     this.tables = tables;
     this.stored = stored;
@@ -36,7 +36,7 @@ final class RocksScan {
   boolean next() throws RocksDBException {
     do {
       Bytes least = storedKey;
-      for (Pending.Keys keys : pendingKeys) {
+      for (WriteBuffer.Keys keys : pendingKeys) {
         Bytes candidate = keys.after(key);
         if (candidate != null && (least == null || candidate.compareTo(least) < 0)) {
           least = candidate;
@@ -69,7 +69,7 @@ final class RocksScan {
   /** Within a deleted range it leaps: whatever has been written there since is in the tables. */
   private void passStoredRow() throws RocksDBException {
     for (int i = 0; value.length == 0 && i < tables.size(); i++) {
-      for (Pending.Range range : tables.get(i).ranges()) {
+      for (WriteBuffer.Range range : tables.get(i).ranges()) {
         if (range.covers(key)) {
           stored.seek(range.to().unwrap());
           look();

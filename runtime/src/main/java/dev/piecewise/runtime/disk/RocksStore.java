@@ -56,7 +56,7 @@ public final class RocksStore implements DiskStore {
 
   private final Path folder;
   private final long memtableBytes;
-  private final Families families;
+  private final ColumnFamilies columnFamilies;
   private final RocksRows.Shared shared;
   private final ThreadLocal<Encoder> encoders;
   private final RocksOptions options;
@@ -64,9 +64,9 @@ public final class RocksStore implements DiskStore {
   private final Map<String, RocksRows> owners = new ConcurrentHashMap<>();
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final CountDownLatch closing = new CountDownLatch(1);
-  private final Spiller spiller;
-  private final Reclaimer reclaimer;
-  private final Worker flushing;
+  private final WriteBufferFlusher writeBufferFlusher;
+  private final SpaceReclaimer spaceReclaimer;
+  private final BackgroundThread flushing;
 
   /**
    * Opens or creates the database.
@@ -77,19 +77,26 @@ public final class RocksStore implements DiskStore {
       throws IOException {
     memtableBytes = settings.memtableBytes();
     encoders = ThreadLocal.withInitial(codec::newEncoder);
-    Folders.create(folder);
+    DurableFiles.create(folder);
     this.folder = folder;
     RocksFiles.verifyBeforeOpening(folder);
     loadLibrary(folder.toAbsolutePath());
     options = new RocksOptions(settings);
-    families = Families.open(folder, options, settings.claim());
-    database = families.database;
-    spiller = new Spiller(memtableBytes, onFailure);
-    reclaimer = new Reclaimer(database, onFailure);
+    columnFamilies = ColumnFamilies.open(folder, options, settings.claim());
+    database = columnFamilies.database;
+    writeBufferFlusher = new WriteBufferFlusher(memtableBytes, onFailure);
+    spaceReclaimer = new SpaceReclaimer(database, onFailure);
     shared =
         new RocksRows.Shared(
-            families, codec, spiller, reclaimer, new Pages(memtableBytes), this::share);
-    flushing = new Worker("table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
+            columnFamilies,
+            codec,
+            writeBufferFlusher,
+            spaceReclaimer,
+            new PagePool(memtableBytes),
+            this::share);
+    flushing =
+        new BackgroundThread(
+            "table-flusher", () -> flushOnRequest(settings.flushPause()), onFailure);
   }
 
   /**
@@ -111,7 +118,7 @@ public final class RocksStore implements DiskStore {
 
   /** The rest of the name of each owner that begins so, and has ever stored a row. */
   public List<String> ownersAfter(String prefix) {
-    return families.names().stream()
+    return columnFamilies.names().stream()
         .filter(name -> name.startsWith(prefix))
         .map(name -> name.substring(prefix.length()))
         .sorted()
@@ -120,11 +127,12 @@ public final class RocksStore implements DiskStore {
 
   /** Makes a copy of a {@link RowSorter}'s file the first rows of an unused disk, durably. */
   public void adopt(String owner, Path sorted) {
-    if (owners.containsKey(owner) || families.find(owner) != null) {
+    if (owners.containsKey(owner) || columnFamilies.find(owner) != null) {
       throw new IllegalStateException("the disk of " + owner + " has been used");
     }
     try (var copying = new IngestExternalFileOptions()) {
-      database.ingestExternalFile(families.findOrMake(owner), List.of(sorted.toString()), copying);
+      database.ingestExternalFile(
+          columnFamilies.findOrMake(owner), List.of(sorted.toString()), copying);
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -137,7 +145,7 @@ public final class RocksStore implements DiskStore {
 
   private void flush(Collection<RocksRows> rows, Runnable done) {
     rows.forEach(RocksRows::seal);
-    spiller.add(0, () -> waiters.add(new Waiter(rows, done)));
+    writeBufferFlusher.add(0, () -> waiters.add(new Waiter(rows, done)));
   }
 
   private int share() {
@@ -146,7 +154,7 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public boolean isCongested() {
-    return spiller.isCongested();
+    return writeBufferFlusher.isCongested();
   }
 
   @Override
@@ -161,7 +169,7 @@ public final class RocksStore implements DiskStore {
       List<Waiter> batch = new ArrayList<>(List.of(nextWaiter()));
       waiters.drainTo(batch);
       long startNanos = System.nanoTime();
-      families.flush(
+      columnFamilies.flush(
           batch.stream()
               .flatMap(waiter -> waiter.rows().stream())
               .map(RocksRows::family)
@@ -186,7 +194,7 @@ public final class RocksStore implements DiskStore {
       }
     }
     // This fails with the error itself, unless RocksDB thinks that it can carry on.
-    families.flush(families.all());
+    columnFamilies.flush(columnFamilies.all());
     throw new IOException("a compaction in " + folder + " failed");
   }
 
@@ -194,15 +202,15 @@ public final class RocksStore implements DiskStore {
   @Override
   public void close() {
     owners.values().forEach(RocksRows::seal);
-    boolean spilled = spiller.finish();
+    boolean spilled = writeBufferFlusher.finish();
     closing.countDown();
     waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
-    reclaimer.close();
+    spaceReclaimer.close();
     try (options;
-        families) {
+        columnFamilies) {
       if (spilled && !flushing.hasFailed()) {
-        families.flush(families.all());
+        columnFamilies.flush(columnFamilies.all());
       }
     } catch (RocksDBException e) {
       throw failure(e);

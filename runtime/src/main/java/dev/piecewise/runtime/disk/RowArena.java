@@ -24,9 +24,9 @@ final class RowArena {
   private static final int DISCARDED = -1;
 
   /** A place is an array's number above an offset. A longer row has an array to itself. */
-  private static final int OFFSET_BITS = Pages.BITS;
+  private static final int OFFSET_BITS = PagePool.BITS;
 
-  private final Pages supply;
+  private final PagePool supply;
   private byte[][] pages = {new byte[0]};
 
   /** How much of each page holds rows. */
@@ -35,7 +35,7 @@ final class RowArena {
   private int last;
   private int bytes;
 
-  RowArena(Pages supply) {
+  RowArena(PagePool supply) {
     this.supply = supply;
   }
 
@@ -54,7 +54,7 @@ final class RowArena {
 
   /** Above the place of every row so far, and of no later one. */
   int end() {
-    return (last << OFFSET_BITS) + Math.min(filled[last], Pages.BYTES);
+    return (last << OFFSET_BITS) + Math.min(filled[last], PagePool.BYTES);
   }
 
   /** The value follows the key. Returns the row's place. */
@@ -62,7 +62,7 @@ final class RowArena {
     // Whole words, which also leaves a number some room to grow.
     int size = (HEADER_BYTES + keyLength + valueLength + 3) & ~3;
     if (size > pages[last].length - filled[last]) {
-      addPage(Math.max(size, Math.clamp(bytes, 1 << 10, Pages.BYTES)));
+      addPage(Math.max(size, Math.clamp(bytes, 1 << 10, PagePool.BYTES)));
     }
     byte[] page = pages[last];
     int at = filled[last];
@@ -147,7 +147,7 @@ final class RowArena {
   }
 
   private static int offsetOf(int row) {
-    return row & (Pages.BYTES - 1);
+    return row & (PagePool.BYTES - 1);
   }
 
   private static int keyEnd(byte[] page, int at) {

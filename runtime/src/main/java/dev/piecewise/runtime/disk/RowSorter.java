@@ -56,7 +56,7 @@ public final class RowSorter {
 
   /** The folder is for scratch, and is the caller's to erase. */
   public RowSorter(Path folder, int bins, Codec codec) throws IOException {
-    Folders.create(folder);
+    DurableFiles.create(folder);
     this.folder = folder;
     this.codec = codec;
     locks = Stream.generate(Object::new).limit(bins).toArray();

@@ -31,10 +31,10 @@ public final class Scrubber implements AutoCloseable {
   }
 
   private final CountDownLatch closing = new CountDownLatch(1);
-  private final Worker worker;
+  private final BackgroundThread backgroundThread;
 
   public Scrubber(Pass pass, Consumer<Throwable> onFailure) {
-    worker = new Worker("scrubber", () -> repeat(pass), onFailure);
+    backgroundThread = new BackgroundThread("scrubber", () -> repeat(pass), onFailure);
   }
 
   private void repeat(Pass pass) throws IOException {
@@ -67,6 +67,6 @@ public final class Scrubber implements AutoCloseable {
   @Override
   public void close() {
     closing.countDown();
-    worker.join();
+    backgroundThread.join();
   }
 }

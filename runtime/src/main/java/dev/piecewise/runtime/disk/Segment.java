@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
  * cannot harm an earlier one. Its stamp mixes its position with the segment's random salt, so
  * neither what a reused file held before nor a client's bytes can pass for a block.
  *
- * <p>The header is there twice, and a block ends with a {@link Label}.
+ * <p>The header is there twice, and a block ends with a {@link BlockFooter}.
  *
  * <pre>
  * header: checksum(4) version(4) sequence(8) salt(8) end of the previous segment(8)
@@ -201,7 +201,7 @@ final class Segment {
   }
 
   private boolean isWhole(byte[] block, long start) {
-    return hasWholePayload(block) && Label.isWholeIn(block, stampAt(start));
+    return hasWholePayload(block) && BlockFooter.isWholeIn(block, stampAt(start));
   }
 
   private static boolean hasWholePayload(byte[] block) {
@@ -237,26 +237,26 @@ final class Segment {
     for (long page = end + PAGE_BYTES; page <= fileSize; page += PAGE_BYTES) {
       if (read(page - Long.BYTES, Long.BYTES).getLong() == ~stampAt(end)) {
         byte[] block = read(end, Math.toIntExact(page - end)).array();
-        Label label = Label.in(block, stampAt(end));
-        if (label != null) {
-          return byLabel(block, label);
+        BlockFooter blockFooter = BlockFooter.in(block, stampAt(end));
+        if (blockFooter != null) {
+          return byLabel(block, blockFooter);
         }
       }
       byte[] next = wholeBlockAt(page);
       if (next != null) {
-        Label label = Label.in(next, stampAt(page));
-        return label.previousStart() == end
-            ? new Stored(end, page, 0, List.of(), label.previousOwners())
+        BlockFooter blockFooter = BlockFooter.in(next, stampAt(page));
+        return blockFooter.previousStart() == end
+            ? new Stored(end, page, 0, List.of(), blockFooter.previousOwners())
             : null;
       }
     }
     return null;
   }
 
-  private Stored byLabel(byte[] block, Label label) {
+  private Stored byLabel(byte[] block, BlockFooter blockFooter) {
     var lost = new HashSet<String>();
     int at = BLOCK_HEADER_BYTES;
-    for (Label.Write write : label.writes()) {
+    for (BlockFooter.Write write : blockFooter.writes()) {
       if (checksum(block, at, at + write.length()) != write.checksum()) {
         lost.add(write.owner());
       }
@@ -264,13 +264,13 @@ final class Segment {
     }
     var intact = new ArrayList<ByteBuffer>();
     at = BLOCK_HEADER_BYTES;
-    for (Label.Write write : label.writes()) {
+    for (BlockFooter.Write write : blockFooter.writes()) {
       if (!lost.contains(write.owner())) {
         intact.add(ByteBuffer.wrap(block, at, write.length()));
       }
       at += write.length();
     }
-    return new Stored(end, end + block.length, label.oldestNeeded(), intact, lost);
+    return new Stored(end, end + block.length, blockFooter.oldestNeeded(), intact, lost);
   }
 
   /** Moves {@link #end} past the block that was read there. */
@@ -333,8 +333,9 @@ final class Segment {
   /** Gives a block its header and label, and writes it. Only the array's payload is kept. */
   void append(byte[] buffer, int length, long oldestNeeded) throws IOException {
     long start = end;
-    List<Label.Write> writes = Edits.writesIn(buffer, BLOCK_HEADER_BYTES, length);
-    byte[] label = new Label(oldestNeeded, writes, lastStart, lastOwners).encode(stampAt(start));
+    List<BlockFooter.Write> writes = LogRecordFormat.writesIn(buffer, BLOCK_HEADER_BYTES, length);
+    byte[] label =
+        new BlockFooter(oldestNeeded, writes, lastStart, lastOwners).encode(stampAt(start));
     int size = padded(length + label.length);
     byte[] block = size <= buffer.length ? buffer : Arrays.copyOf(buffer, size);
     Arrays.fill(block, length, size - label.length, (byte) 0);
@@ -345,7 +346,7 @@ final class Segment {
     write(bytes, start);
     end = start + size;
     lastStart = start;
-    lastOwners = writes.stream().map(Label.Write::owner).collect(Collectors.toSet());
+    lastOwners = writes.stream().map(BlockFooter.Write::owner).collect(Collectors.toSet());
   }
 
   void force() throws IOException {

@@ -29,11 +29,11 @@ public final class SharedLog implements DiskStore {
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
   private final Map<String, LogIndex> indexes = new ConcurrentHashMap<>();
-  private final Segments segments;
+  private final SegmentFiles segmentFiles;
   private final GroupCommit log;
-  private final Cleaner cleaner;
-  private final Worker writing;
-  private final Worker cleaning;
+  private final LogCleaner logCleaner;
+  private final BackgroundThread writing;
+  private final BackgroundThread cleaning;
 
   /**
    * Recovers what the folder holds, cutting off a torn tail.
@@ -44,17 +44,18 @@ public final class SharedLog implements DiskStore {
       throws IOException {
     this.codec = codec;
     encoders = ThreadLocal.withInitial(codec::newEncoder);
-    segments = new Segments(folder, settings);
+    segmentFiles = new SegmentFiles(folder, settings);
     try {
-      segments.recover((block, bytes) -> Edits.replay(block, bytes, this::indexOf));
+      segmentFiles.recover(
+          (logBlock, bytes) -> LogRecordFormat.replay(logBlock, bytes, this::indexOf));
     } catch (IOException | RuntimeException e) {
-      segments.close();
+      segmentFiles.close();
       throw e;
     }
-    cleaner = new Cleaner(segments, indexes.values(), settings.segmentBytes());
-    log = new GroupCommit(segments, settings.syncDelay(), cleaner::nudge);
-    writing = new Worker("log-writer", log::run, onFailure);
-    cleaning = new Worker("log-cleaner", () -> cleaner.run(log), onFailure);
+    logCleaner = new LogCleaner(segmentFiles, indexes.values(), settings.segmentBytes());
+    log = new GroupCommit(segmentFiles, settings.syncDelay(), logCleaner::nudge);
+    writing = new BackgroundThread("log-writer", log::run, onFailure);
+    cleaning = new BackgroundThread("log-cleaner", () -> logCleaner.run(log), onFailure);
   }
 
   private LogIndex indexOf(String owner) {
@@ -78,19 +79,19 @@ public final class SharedLog implements DiskStore {
 
   @Override
   public void verify(Scrubber.Reader reader) throws IOException {
-    segments.verify(reader);
+    segmentFiles.verify(reader);
   }
 
   @Override
   public void close() {
-    cleaner.finish();
+    logCleaner.finish();
     cleaning.joinOrInterruptAfter(writing);
     log.finish();
     writing.join();
     try {
-      segments.close();
+      segmentFiles.close();
       if (!writing.hasFailed()) {
-        segments.discardPreallocated();
+        segmentFiles.discardPreallocated();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

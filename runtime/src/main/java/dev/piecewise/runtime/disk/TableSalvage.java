@@ -22,7 +22,7 @@ public final class TableSalvage implements AutoCloseable {
 
   private final Path folder;
   private final RocksOptions options;
-  private final Families families;
+  private final ColumnFamilies columnFamilies;
 
   /**
    * @throws DamagedDisk if the files that all families share cannot be mended
@@ -33,7 +33,7 @@ public final class TableSalvage implements AutoCloseable {
     RocksFiles.verifyBeforeOpening(folder);
     RocksStore.loadLibrary(folder.toAbsolutePath());
     options = new RocksOptions(settings).forSalvage();
-    families = Families.open(folder, options, settings.claim());
+    columnFamilies = ColumnFamilies.open(folder, options, settings.claim());
   }
 
   /**
@@ -44,7 +44,7 @@ public final class TableSalvage implements AutoCloseable {
   public Set<String> findDamaged(String report) throws IOException {
     Set<String> owners = new TreeSet<>();
     ByteBuffer buffer = UncachedFile.newBuffer();
-    for (LiveFileMetaData table : families.database.getLiveFilesMetaData()) {
+    for (LiveFileMetaData table : columnFamilies.database.getLiveFilesMetaData()) {
       if (!owners.contains(ownerOf(table))
           && (report.contains(table.fileName())
               || !RocksFiles.isWhole(table, file -> new UncachedFile(file, buffer, _ -> {})))) {
@@ -59,7 +59,7 @@ public final class TableSalvage implements AutoCloseable {
 
   /** The table files that hold these owners' rows, as far as they exist. */
   public List<Path> filesOf(Set<String> owners) {
-    return families.database.getLiveFilesMetaData().stream()
+    return columnFamilies.database.getLiveFilesMetaData().stream()
         .filter(table -> owners.contains(ownerOf(table)))
         .map(RocksFiles::pathOf)
         .filter(Files::exists)
@@ -75,7 +75,7 @@ public final class TableSalvage implements AutoCloseable {
   public void drop(Set<String> owners) throws IOException {
     try {
       for (String owner : owners) {
-        families.database.dropColumnFamily(families.find(owner));
+        columnFamilies.database.dropColumnFamily(columnFamilies.find(owner));
       }
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
@@ -88,7 +88,7 @@ public final class TableSalvage implements AutoCloseable {
 
   @Override
   public void close() {
-    families.close();
+    columnFamilies.close();
     options.close();
   }
 }

@@ -24,7 +24,7 @@ final class Frames {
   /** Encoded envelopes, each after its length. */
   static final byte MESSAGES = 4;
 
-  /** The same, after the life and the stamp of the sender's {@link CausalClock}. */
+  /** The same, after the life and the stamp of the sender's {@link LamportClock}. */
   static final byte STAMPED_MESSAGES = 5;
 
   /** The format's version and random bytes, with which each side begins the {@link Handshake}. */
@@ -33,7 +33,7 @@ final class Frames {
   /** The signature with which each side ends it. */
   static final byte PROOF = 7;
 
-  /** An {@link Inquiry}, in place of the hello. It has no payload. */
+  /** An {@link ClusterIdQuery}, in place of the hello. It has no payload. */
   static final byte INQUIRY = 16;
 
   static final byte INQUIRY_ANSWER = 17;
@@ -55,8 +55,8 @@ final class Frames {
         .writeByte(kind);
   }
 
-  static ByteBuf beginMessages(CausalClock clock, int expectedBytes) {
-    return clock.life() == CausalClock.NO_LIFE
+  static ByteBuf beginMessages(LamportClock clock, int expectedBytes) {
+    return clock.life() == LamportClock.NO_LIFE
         ? begin(MESSAGES, expectedBytes)
         : begin(STAMPED_MESSAGES, 2 * Long.BYTES + expectedBytes)
             .writeLong(clock.life())
@@ -64,8 +64,8 @@ final class Frames {
   }
 
   /** The clock is read last, so the stamp is above all that led to any of the messages. */
-  static ByteBuf sealMessages(ByteBuf frame, CausalClock clock) {
-    if (clock.life() != CausalClock.NO_LIFE) {
+  static ByteBuf sealMessages(ByteBuf frame, LamportClock clock) {
+    if (clock.life() != LamportClock.NO_LIFE) {
       frame.setLong(HEADER_BYTES + 1 + Long.BYTES, clock.now());
     }
     return seal(frame);

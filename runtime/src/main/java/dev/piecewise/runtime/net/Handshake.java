@@ -23,28 +23,28 @@ final class Handshake {
     LISTENER
   }
 
-  private final Secret secret;
+  private final ClusterSecret clusterSecret;
   private final Side side;
   private final int listener;
   private final byte[] endpoints;
-  private final byte[] ownChallenge = Secret.randomBytes();
+  private final byte[] ownChallenge = ClusterSecret.randomBytes();
   private byte[] otherChallenge;
   private boolean done;
 
-  private Handshake(Secret secret, Side side, int listener, Endpoints endpoints) {
-    this.secret = secret;
+  private Handshake(ClusterSecret clusterSecret, Side side, int listener, Endpoints endpoints) {
+    this.clusterSecret = clusterSecret;
     this.side = side;
     this.listener = listener;
     this.endpoints = endpoints.toBytes();
   }
 
   /** The side that begins, by sending its {@link #challenge}. */
-  static Handshake dialling(Secret secret, int peer, Endpoints endpoints) {
-    return new Handshake(secret, Side.DIALLER, peer, endpoints);
+  static Handshake dialling(ClusterSecret clusterSecret, int peer, Endpoints endpoints) {
+    return new Handshake(clusterSecret, Side.DIALLER, peer, endpoints);
   }
 
-  static Handshake listening(Secret secret, int self, Endpoints endpoints) {
-    return new Handshake(secret, Side.LISTENER, self, endpoints);
+  static Handshake listening(ClusterSecret clusterSecret, int self, Endpoints endpoints) {
+    return new Handshake(clusterSecret, Side.LISTENER, self, endpoints);
   }
 
   ByteBuf challenge() {
@@ -96,7 +96,7 @@ final class Handshake {
   }
 
   private byte[] signatureOf(Side prover) {
-    return secret.sign(
+    return clusterSecret.sign(
         ByteBuffer.allocate(1 + Integer.BYTES + 2 * ownChallenge.length + endpoints.length)
             .put((byte) (prover == Side.DIALLER ? 'D' : 'L'))
             .putInt(listener)

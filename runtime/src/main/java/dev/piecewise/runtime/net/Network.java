@@ -8,7 +8,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.codec.MalformedValue;
-import dev.piecewise.runtime.net.Outbox.Parcel;
+import dev.piecewise.runtime.net.FrameBatcher.Parcel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -59,7 +59,7 @@ public final class Network implements AutoCloseable {
    */
   public record Settings(
       String cluster,
-      Secret secret,
+      ClusterSecret secret,
       int node,
       InetSocketAddress address,
       Duration patience,
@@ -94,15 +94,15 @@ public final class Network implements AutoCloseable {
   private final Listener listener;
   private final SingleThreadEventLoop loop =
       (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
-  private final RoundClock rounds = new RoundClock();
+  private final BatchingTimer rounds = new BatchingTimer();
   private final Queue<List<Parcel>> outgoing = new ConcurrentLinkedQueue<>();
   private final Runnable flushSoon = guarded(this::flushSoon);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
-  private final Crowd crowd = new Crowd();
+  private final ConnectionLimiter connectionLimiter = new ConnectionLimiter();
   private final NameResolver resolver = new NameResolver();
   private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
-  private CausalClock clock = CausalClock.NONE;
+  private LamportClock clock = LamportClock.NONE;
   private String details = "";
   private boolean flushScheduled;
   private volatile long nextComplaintNanos = System.nanoTime();
@@ -114,20 +114,23 @@ public final class Network implements AutoCloseable {
   }
 
   /** Has every frame of messages carry a clock. Called before any other thread is about. */
-  public void carry(CausalClock nodeClock) {
+  public void carry(LamportClock nodeClock) {
     clock = nodeClock;
   }
 
-  /** Sets the details with which an {@link Inquiry} is answered. Called before {@link #listen}. */
+  /**
+   * Sets the details with which an {@link ClusterIdQuery} is answered. Called before {@link
+   * #listen}.
+   */
   public void describeAs(String text) {
     details = text;
   }
 
-  Inquiry.Answer answer() {
-    return new Inquiry.Answer(settings.node(), settings.cluster(), details);
+  ClusterIdQuery.Answer answer() {
+    return new ClusterIdQuery.Answer(settings.node(), settings.cluster(), details);
   }
 
-  CausalClock clock() {
+  LamportClock clock() {
     return clock;
   }
 
@@ -143,7 +146,7 @@ public final class Network implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Link(Network.this, null));
+                    channel.pipeline().addLast(new PeerConnection(Network.this, null));
                   }
                 })
             .bind(settings.address())
@@ -220,8 +223,8 @@ public final class Network implements AutoCloseable {
     return peers.values().stream().filter(Peer::isHeard).map(Peer::node).sorted().toList();
   }
 
-  public Outbox newOutbox() {
-    return new Outbox(this, codec.newEncoder());
+  public FrameBatcher newOutbox() {
+    return new FrameBatcher(this, codec.newEncoder());
   }
 
   @Override
@@ -236,8 +239,8 @@ public final class Network implements AutoCloseable {
     return resolver;
   }
 
-  Crowd crowd() {
-    return crowd;
+  ConnectionLimiter crowd() {
+    return connectionLimiter;
   }
 
   Peer peer(int node) {
@@ -375,7 +378,7 @@ public final class Network implements AutoCloseable {
         .group(loop)
         .channel(Transport.channel())
         .option(ChannelOption.TCP_NODELAY, true)
-        .handler(new Link(this, peer))
+        .handler(new PeerConnection(this, peer))
         .connect(address, new InetSocketAddress(settings.address().getAddress(), 0))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .channel();

@@ -43,7 +43,7 @@ final class Peer {
   private final Network network;
   private final int node;
   private final int suspicionTicks;
-  private final Patience patience;
+  private final FailureDetectorTimeout failureDetectorTimeout;
   private final AtomicInteger watchers = new AtomicInteger();
   private final AtomicLong unsentBytes = new AtomicLong();
   private final List<ByteBuf> waiting = new ArrayList<>();
@@ -72,7 +72,7 @@ final class Peer {
     this.network = network;
     this.node = node;
     this.suspicionTicks = suspicionTicks;
-    patience = new Patience(suspicionTicks);
+    failureDetectorTimeout = new FailureDetectorTimeout(suspicionTicks);
   }
 
   int node() {
@@ -192,7 +192,7 @@ final class Peer {
 
     if (channel.equals(current)) {
       if (unansweredTicks > 0) {
-        patience.answeredWithin(unansweredTicks);
+        failureDetectorTimeout.answeredWithin(unansweredTicks);
       }
       quietTicks = 0;
       unansweredTicks = 0;
@@ -207,14 +207,14 @@ final class Peer {
     quietTicks++;
     heard = current != null && quietTicks <= HEARD_TICKS;
     ticksUntilLookup = Math.max(0, ticksUntilLookup - 1);
-    patience.tick();
+    failureDetectorTimeout.tick();
     if (channel == null) {
       if (wanted) {
         dial();
       }
     } else if (unansweredTicks > 0) {
       unansweredTicks++;
-      suspected |= patience.isExceededBy(unansweredTicks);
+      suspected |= failureDetectorTimeout.isExceededBy(unansweredTicks);
       if (unansweredTicks > suspicionTicks + (channel.isActive() ? HANG_UP_TICKS : REDIAL_TICKS)) {
         channel.close();
       }

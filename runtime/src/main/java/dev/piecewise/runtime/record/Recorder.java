@@ -7,10 +7,10 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.codec.Envelope;
-import dev.piecewise.runtime.disk.Folders;
-import dev.piecewise.runtime.net.CausalClock;
-import dev.piecewise.runtime.record.Head.Ending;
-import dev.piecewise.runtime.record.Head.Field;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.net.LamportClock;
+import dev.piecewise.runtime.record.RecordingHeader.Ending;
+import dev.piecewise.runtime.record.RecordingHeader.Field;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Records one life of a node. Whatever goes wrong, the node serves on, and its recording has a gap.
  */
-public final class Recorder implements CausalClock, AutoCloseable {
+public final class Recorder implements LamportClock, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Recorder.class);
   private static final Duration DRAIN_PAUSE = Duration.ofMillis(20);
 
@@ -35,46 +35,48 @@ public final class Recorder implements CausalClock, AutoCloseable {
 
   private static final long NOT_MET = -1;
 
-  private final Scope scope;
+  private final RecordingScope recordingScope;
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
-  private final Ring ring;
+  private final RecordRingBuffer recordRingBuffer;
   private final long life = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final long earlierBytes;
   private final AtomicInteger machines = new AtomicInteger();
-  private final AtomicLongArray livesMet = new AtomicLongArray(Head.MOST_NODES);
+  private final AtomicLongArray livesMet = new AtomicLongArray(RecordingHeader.MOST_NODES);
   private final Thread drainer;
   private volatile boolean closed;
 
   /** Begins a recording, or adds a life to the one that is in the folder. */
   @SuppressWarnings("ThreadLocalUsage") // Each codec needs encoders of its own.
-  public Recorder(int node, Scope scope, Codec codec) throws IOException {
-    this.scope = scope;
+  public Recorder(int node, RecordingScope recordingScope, Codec codec) throws IOException {
+    this.recordingScope = recordingScope;
     this.codec = codec;
     encoders = ThreadLocal.withInitial(codec::newEncoder);
-    setAsideUnless(scope.folder(), scope.label());
-    Folders.create(scope.folder());
-    Files.writeString(scope.folder().resolve("scope"), scope.label());
-    earlierBytes = bytesIn(scope.folder());
-    List<Path> lives = Life.foldersIn(scope.folder());
-    Head previous = lives.isEmpty() ? null : closeLife(lives.getLast());
+    setAsideUnless(recordingScope.folder(), recordingScope.label());
+    DurableFiles.create(recordingScope.folder());
+    Files.writeString(recordingScope.folder().resolve("scope"), recordingScope.label());
+    earlierBytes = bytesIn(recordingScope.folder());
+    List<Path> lives = IncarnationRecording.foldersIn(recordingScope.folder());
+    RecordingHeader previous = lives.isEmpty() ? null : closeLife(lives.getLast());
 
     // A life has its name only once its head is filled in, so a kill cannot leave half of one.
-    Path draft = Files.createDirectories(scope.folder().resolve("beginning"));
-    try (var beginning = new Ring(draft)) {
-      beginning.head.set(Field.FORMAT, Head.FORMAT_VERSION);
-      beginning.head.set(Field.NODE, node);
-      beginning.head.set(Field.LIFE, life);
-      beginning.head.set(Field.BOOT, boot());
-      beginning.head.set(
+    Path draft = Files.createDirectories(recordingScope.folder().resolve("beginning"));
+    try (var beginning = new RecordRingBuffer(draft)) {
+      beginning.recordingHeader.set(Field.FORMAT, RecordingHeader.FORMAT_VERSION);
+      beginning.recordingHeader.set(Field.NODE, node);
+      beginning.recordingHeader.set(Field.LIFE, life);
+      beginning.recordingHeader.set(Field.BOOT, boot());
+      beginning.recordingHeader.set(
           Field.PREVIOUS_LIFE, previous == null ? NO_LIFE : previous.get(Field.LIFE));
-      beginning.head.set(Field.CLOCK, previous == null ? 0 : previous.get(Field.CLOCK) + 1);
+      beginning.recordingHeader.set(
+          Field.CLOCK, previous == null ? 0 : previous.get(Field.CLOCK) + 1);
     }
-    int number = lives.isEmpty() ? 1 : Life.numberOf(lives.getLast()) + 1;
-    ring = new Ring(Files.move(draft, scope.folder().resolve("life-" + number)));
-    ring.head.set(Field.CLOSED, 0);
-    ring.head.sync();
-    for (int peer = 0; peer < Head.MOST_NODES; peer++) {
+    int number = lives.isEmpty() ? 1 : IncarnationRecording.numberOf(lives.getLast()) + 1;
+    recordRingBuffer =
+        new RecordRingBuffer(Files.move(draft, recordingScope.folder().resolve("life-" + number)));
+    recordRingBuffer.recordingHeader.set(Field.CLOSED, 0);
+    recordRingBuffer.recordingHeader.sync();
+    for (int peer = 0; peer < RecordingHeader.MOST_NODES; peer++) {
       livesMet.set(peer, NOT_MET);
     }
     drainer = Thread.ofPlatform().name("recorder").daemon().start(this::drain);
@@ -95,12 +97,13 @@ public final class Recorder implements CausalClock, AutoCloseable {
     }
   }
 
-  private static Head closeLife(Path folder) throws IOException {
-    try (var last = new Ring(folder)) {
-      if (last.head.get(Field.CLOSED) == 0 && last.head.get(Field.BOOT) != boot()) {
+  private static RecordingHeader closeLife(Path folder) throws IOException {
+    try (var last = new RecordRingBuffer(folder)) {
+      if (last.recordingHeader.get(Field.CLOSED) == 0
+          && last.recordingHeader.get(Field.BOOT) != boot()) {
         last.end(Ending.REBOOTED);
       }
-      return last.head;
+      return last.recordingHeader;
     }
   }
 
@@ -120,12 +123,12 @@ public final class Recorder implements CausalClock, AutoCloseable {
   }
 
   /** A tap for a new machine, whose main interface comes first. */
-  public Tap tap(Ref<?> machine, List<Interface<?>> faces) {
-    return scope
+  public MachineRecorder tap(Ref<?> machine, List<Interface<?>> faces) {
+    return recordingScope
         .watches()
         .apply(machine)
-        .map(watch -> new Tap(this, machines.getAndIncrement(), machine, faces, watch))
-        .orElse(Tap.NONE);
+        .map(watch -> new MachineRecorder(this, machines.getAndIncrement(), machine, faces, watch))
+        .orElse(MachineRecorder.NONE);
   }
 
   @Override
@@ -135,38 +138,38 @@ public final class Recorder implements CausalClock, AutoCloseable {
 
   @Override
   public long now() {
-    return ring.head.get(Field.CLOCK);
+    return recordRingBuffer.recordingHeader.get(Field.CLOCK);
   }
 
   @Override
   public void heard(int node, long peerLife, long stamp) {
-    if (node < 0 || node >= Head.MOST_NODES) {
+    if (node < 0 || node >= RecordingHeader.MOST_NODES) {
       return;
     }
     if (livesMet.get(node) != peerLife) {
-      ring.add(Kind.MET, node, Bytes.ofLong(peerLife).unwrap(), Long.BYTES);
+      recordRingBuffer.add(RecordKind.MET, node, Bytes.ofLong(peerLife).unwrap(), Long.BYTES);
       livesMet.set(node, peerLife);
     }
-    ring.heard(node, Math.min(stamp, MOST_STAMP));
+    recordRingBuffer.heard(node, Math.min(stamp, MOST_STAMP));
   }
 
-  void add(Kind kind, int machine, Envelope envelope) {
-    if (ring.hasEnded()) {
+  void add(RecordKind recordKind, int machine, Envelope envelope) {
+    if (recordRingBuffer.hasEnded()) {
       return;
     }
     try {
       Encoder encoder = encoders.get();
       int length = encoder.encode(envelope);
-      ring.add(kind, machine, encoder.array(), length);
+      recordRingBuffer.add(recordKind, machine, encoder.array(), length);
     } catch (IllegalArgumentException failure) {
       fail(Ending.CANNOT_ENCODE, failure);
     }
   }
 
   void copyOnce(Ref<?> machine, Disk disk) {
-    var rows = StartingRows.of(scope.folder(), machine, codec);
+    var rows = StartingRows.of(recordingScope.folder(), machine, codec);
     try {
-      if (!ring.hasEnded() && !rows.exist()) {
+      if (!recordRingBuffer.hasEnded() && !rows.exist()) {
         rows.write(disk);
       }
     } catch (IOException failure) {
@@ -176,15 +179,17 @@ public final class Recorder implements CausalClock, AutoCloseable {
 
   private void drain() {
     try {
-      while (!closed && !ring.hasEnded()) {
+      while (!closed && !recordRingBuffer.hasEnded()) {
         LockSupport.parkNanos(DRAIN_PAUSE.toNanos());
-        ring.drain();
-        if (earlierBytes + ring.head.get(Field.DRAINED) > scope.mostBytes()) {
-          ring.end(Ending.LIMIT);
+        recordRingBuffer.drain();
+        if (earlierBytes + recordRingBuffer.recordingHeader.get(Field.DRAINED)
+            > recordingScope.mostBytes()) {
+          recordRingBuffer.end(Ending.LIMIT);
         }
       }
-      if (ring.hasEnded()) {
-        log.warn("This node records no more: {}.", ring.head.ending().reason);
+      if (recordRingBuffer.hasEnded()) {
+        log.warn(
+            "This node records no more: {}.", recordRingBuffer.recordingHeader.ending().reason);
       }
     } catch (IOException failure) {
       fail(Ending.CANNOT_WRITE, failure);
@@ -192,7 +197,7 @@ public final class Recorder implements CausalClock, AutoCloseable {
   }
 
   private void fail(Ending ending, Exception cause) {
-    ring.end(ending);
+    recordRingBuffer.end(ending);
     log.warn("The recording has a gap: {}", cause.toString());
   }
 
@@ -202,7 +207,7 @@ public final class Recorder implements CausalClock, AutoCloseable {
     closed = true;
     try {
       drainer.join();
-      ring.close();
+      recordRingBuffer.close();
     } catch (IOException failure) {
       log.warn("Cannot close the recording: {}", failure.toString());
     } catch (InterruptedException _) {

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  */
 public final class Recording {
   private final Codec codec;
-  private final SortedMap<Integer, List<Life>> lives = new TreeMap<>();
+  private final SortedMap<Integer, List<IncarnationRecording>> lives = new TreeMap<>();
   private final Map<Integer, Path> folders = new HashMap<>();
   private final Set<Long> allLives = new HashSet<>();
   private final String label;
@@ -42,7 +42,7 @@ public final class Recording {
    * @param nodeFolders one for each node
    * @throws IllegalArgumentException if they are not the parts of one recording
    */
-  public Recording(List<Path> nodeFolders, Codec codec) throws Gap {
+  public Recording(List<Path> nodeFolders, Codec codec) throws RecordingGap {
     this.codec = codec;
     var labels = new HashSet<String>();
     for (Path folder : nodeFolders) {
@@ -53,26 +53,26 @@ public final class Recording {
         labels.add(Files.readString(folder.resolve("scope")));
         open(folder);
       } catch (IOException failure) {
-        throw new Gap(folder + " cannot be read: " + failure);
+        throw new RecordingGap(folder + " cannot be read: " + failure);
       }
     }
     if (labels.size() != 1) {
       throw new IllegalArgumentException("these are not the parts of one recording");
     }
     label = labels.iterator().next();
-    for (List<Life> ofNode : lives.values()) {
+    for (List<IncarnationRecording> ofNode : lives.values()) {
       try {
         lowerHorizon(ofNode.getLast());
       } catch (IOException failure) {
-        throw new Gap(folders.get(ofNode.getLast().node) + " cannot be read: " + failure);
+        throw new RecordingGap(folders.get(ofNode.getLast().node) + " cannot be read: " + failure);
       }
     }
   }
 
   private void open(Path folder) throws IOException {
-    var ofNode = new ArrayList<Life>();
-    for (Path life : Life.foldersIn(folder)) {
-      ofNode.add(new Life(life));
+    var ofNode = new ArrayList<IncarnationRecording>();
+    for (Path life : IncarnationRecording.foldersIn(folder)) {
+      ofNode.add(new IncarnationRecording(life));
       allLives.add(ofNode.getLast().id);
     }
     if (ofNode.isEmpty()) {
@@ -90,7 +90,7 @@ public final class Recording {
    * is paused or cut off has caused nothing since, and must not hide all that the others went on to
    * do.
    */
-  private void lowerHorizon(Life last) throws IOException {
+  private void lowerHorizon(IncarnationRecording last) throws IOException {
     long heard =
         lives.values().stream()
             .flatMap(List::stream)
@@ -102,14 +102,14 @@ public final class Recording {
     if (cutShort || (heard == last.clock && last.hasGrown())) {
       horizon = Math.min(horizon, last.clock - 1);
     }
-    if (last.ending != Head.Ending.WITH_THE_LIFE) {
+    if (last.ending != RecordingHeader.Ending.WITH_THE_LIFE) {
       gapAtHorizon = "node " + last.node + " stopped recording: " + last.ending.reason;
     } else if (cutShort && !last.running) {
       gapAtHorizon = "node " + last.node + " went on after the end of its recording";
     }
   }
 
-  /** The {@link Scope#label}. */
+  /** The {@link RecordingScope#label}. */
   public String label() {
     return label;
   }
@@ -119,13 +119,16 @@ public final class Recording {
   }
 
   public long bytes() {
-    return lives.values().stream().flatMap(List::stream).mapToLong(Life::bytes).sum();
+    return lives.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(IncarnationRecording::bytes)
+        .sum();
   }
 
   /** How many records each subject has, from a quick pass: for sharing the work out evenly. */
   public Map<String, Long> weights() {
     return lives.values().stream().flatMap(List::stream).toList().parallelStream()
-        .flatMap(life -> life.weights(codec).entrySet().stream())
+        .flatMap(incarnationRecording -> incarnationRecording.weights(codec).entrySet().stream())
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
@@ -141,11 +144,11 @@ public final class Recording {
   }
 
   /** Reads the rows in the order of their keys. */
-  public void readStartingRows(Ref<?> machine, Consumer<Disk.Row> reader) throws Gap {
+  public void readStartingRows(Ref<?> machine, Consumer<Disk.Row> reader) throws RecordingGap {
     try {
       StartingRows.of(folders.get(machine.node()), machine, codec).read(reader);
     } catch (IOException | MalformedValue failure) {
-      throw new Gap("the starting rows of " + machine + " cannot be read: " + failure);
+      throw new RecordingGap("the starting rows of " + machine + " cannot be read: " + failure);
     }
   }
 
@@ -153,32 +156,36 @@ public final class Recording {
    * Reads what some subjects' machines did, every cause before its effects, for as long as the
    * reader returns true.
    *
-   * @throws Gap once all that comes before one has been read
+   * @throws RecordingGap once all that comes before one has been read
    */
-  public void read(Predicate<String> subjects, Predicate<Recorded> reader) throws Gap, IOException {
-    List<Cursor> cursors =
-        lives.values().stream().map(it -> new Cursor(it, allLives, subjects, codec)).toList();
+  public void read(Predicate<String> subjects, Predicate<RecordedAction> reader)
+      throws RecordingGap, IOException {
+    List<RecordingCursor> cursors =
+        lives.values().stream()
+            .map(it -> new RecordingCursor(it, allLives, subjects, codec))
+            .toList();
     var next =
         new PriorityQueue<>(
-            Comparator.<Cursor>comparingLong(it -> it.stamp).thenComparingInt(it -> it.node));
+            Comparator.<RecordingCursor>comparingLong(it -> it.stamp)
+                .thenComparingInt(it -> it.node));
     try {
-      cursors.stream().filter(Cursor::advance).forEach(next::add);
+      cursors.stream().filter(RecordingCursor::advance).forEach(next::add);
       while (!next.isEmpty() && next.peek().stamp <= horizon) {
-        Cursor cursor = next.remove();
-        if (!reader.test(cursor.take())) {
+        RecordingCursor recordingCursor = next.remove();
+        if (!reader.test(recordingCursor.take())) {
           return;
         }
-        if (cursor.advance()) {
-          next.add(cursor);
+        if (recordingCursor.advance()) {
+          next.add(recordingCursor);
         }
       }
     } finally {
-      for (Cursor cursor : cursors) {
-        cursor.close();
+      for (RecordingCursor recordingCursor : cursors) {
+        recordingCursor.close();
       }
     }
     if (gapAtHorizon != null) {
-      throw new Gap(gapAtHorizon);
+      throw new RecordingGap(gapAtHorizon);
     }
   }
 }

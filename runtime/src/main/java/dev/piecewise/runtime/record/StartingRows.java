@@ -45,40 +45,42 @@ record StartingRows(Path file, Codec codec) {
       while (!page.isEmpty()) {
         for (Disk.Row row : page) {
           Bytes both = row.key().concat(Bytes.wrap(encoder.encodeToArray(row.value())));
-          append(out, rows++, Kind.ROW, row.key().length(), both.unwrap());
+          append(out, rows++, RecordKind.ROW, row.key().length(), both.unwrap());
         }
         page = disk.scan(page.getLast().key().concat(LEAST_SUFFIX), AFTER_EVERY_KEY, PAGE_ROWS);
       }
-      append(out, rows, Kind.STOPPED, 0, new byte[0]);
+      append(out, rows, RecordKind.STOPPED, 0, new byte[0]);
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   void read(Consumer<Disk.Row> reader) throws IOException {
-    try (var records = new Records(Files.newInputStream(file))) {
-      for (long rows = 0; records.next() && records.stamp == rows; rows++) {
-        if (records.kind == Kind.STOPPED) {
+    try (var recordStream = new RecordStream(Files.newInputStream(file))) {
+      for (long rows = 0; recordStream.next() && recordStream.stamp == rows; rows++) {
+        if (recordStream.recordKind == RecordKind.STOPPED) {
           return;
         }
-        int keyBytes = records.number;
-        if (keyBytes < 0 || keyBytes > records.length) {
+        int keyBytes = recordStream.number;
+        if (keyBytes < 0 || keyBytes > recordStream.length) {
           throw new IOException("a key is longer than its row");
         }
-        int valueAt = records.offset + keyBytes;
-        Object value = codec.decode(records.bytes, valueAt, records.length - keyBytes);
+        int valueAt = recordStream.offset + keyBytes;
+        Object value = codec.decode(recordStream.bytes, valueAt, recordStream.length - keyBytes);
         reader.accept(
             new Disk.Row(
-                Bytes.wrap(Arrays.copyOfRange(records.bytes, records.offset, valueAt)), value));
+                Bytes.wrap(Arrays.copyOfRange(recordStream.bytes, recordStream.offset, valueAt)),
+                value));
       }
     }
     throw new IOException("rows are missing");
   }
 
-  private static void append(OutputStream out, long place, Kind kind, int number, byte[] payload)
+  private static void append(
+      OutputStream out, long place, RecordKind recordKind, int number, byte[] payload)
       throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(Records.HEADER_BYTES);
-    int sum = Records.sumOf(payload, payload.length);
-    Records.putHeader(header, place, kind, number, payload.length, sum);
+    ByteBuffer header = ByteBuffer.allocate(RecordStream.HEADER_BYTES);
+    int sum = RecordStream.sumOf(payload, payload.length);
+    RecordStream.putHeader(header, place, recordKind, number, payload.length, sum);
     out.write(header.array());
     out.write(payload);
   }

@@ -157,7 +157,7 @@ class CodecTest {
   void endlessNestingIsRefused() {
     Message deep =
         Stream.<Message>iterate(new Empty(), inner -> new Nested(inner, null, null))
-            .skip(Shape.MAX_DEPTH + 1)
+            .skip(TypeSerializer.MAX_DEPTH + 1)
             .findFirst()
             .orElseThrow();
     assertThatThrownBy(() -> CODEC.decode(CODEC.encode(deep))).isInstanceOf(MalformedValue.class);

@@ -71,7 +71,7 @@ class FirstRowsTest {
     var options = new RocksOptions(StoreKind.TABLE);
     options.database.setCreateIfMissing(false);
 
-    assertThatThrownBy(() -> Families.open(folder, options, "test"))
+    assertThatThrownBy(() -> ColumnFamilies.open(folder, options, "test"))
         .matches(failure -> new StartRefused("No.", failure).mayPass());
   }
 

@@ -104,13 +104,13 @@ class FlippedBytesTest {
   void cleaningAndCompactionAreNotTakenForDamage(StoreKind kind) throws Exception {
     try (DiskStore store = kind.open(folder, failures::add)) {
       var done = new AtomicBoolean();
-      Worker.Job scrub =
+      BackgroundThread.Job scrub =
           () -> {
             while (!done.get()) {
               store.verify(reader);
             }
           };
-      var scrubbing = new Worker("scrubber", scrub, failures::add);
+      var scrubbing = new BackgroundThread("scrubber", scrub, failures::add);
       for (int round = 0; round < 25; round++) {
         fill(store);
       }
@@ -178,7 +178,7 @@ class FlippedBytesTest {
 
   private Path copyOf(Path store) throws IOException {
     Path copy = folder.resolve("copy");
-    Folders.erase(copy);
+    DurableFiles.erase(copy);
     Files.createDirectory(copy);
     for (Path file : filesIn(store)) {
       Files.copy(file, copy.resolve(file.getFileName()));

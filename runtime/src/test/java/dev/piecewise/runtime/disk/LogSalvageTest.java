@@ -69,12 +69,13 @@ class LogSalvageTest {
     assertThat(salvage(new HashSet<>())).isEqualTo(expected);
     for (int start = 0; start < 2; start++) {
       var indexes = new HashMap<String, LogIndex>();
-      var segments = new Segments(folder, StoreKind.LOG);
-      segments.recover(
-          (block, writes) ->
-              Edits.replay(block, writes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)));
+      var segmentFiles = new SegmentFiles(folder, StoreKind.LOG);
+      segmentFiles.recover(
+          (logBlock, writes) ->
+              LogRecordFormat.replay(
+                  logBlock, writes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)));
       assertThat(rowsIn(indexes)).isEqualTo(expected);
-      segments.close();
+      segmentFiles.close();
     }
   }
 
@@ -91,13 +92,13 @@ class LogSalvageTest {
   /** Cutting it off as torn would leave a hole, since it may hold rows that the cleaner moved. */
   @Test
   void aDamagedLastBlockThatLetASegmentGoIsNotTakenForTorn() throws IOException {
-    var segments = new Segments(folder, StoreKind.LOG);
-    segments.extend();
-    segments.extend();
-    blockOf(BLOCKS.getFirst()).writeTo(segments.newest(), 0);
-    blockOf(BLOCKS.getLast()).writeTo(segments.newest(), 1);
-    segments.retireOldest();
-    segments.close();
+    var segmentFiles = new SegmentFiles(folder, StoreKind.LOG);
+    segmentFiles.extend();
+    segmentFiles.extend();
+    blockOf(BLOCKS.getFirst()).writeTo(segmentFiles.newest(), 0);
+    blockOf(BLOCKS.getLast()).writeTo(segmentFiles.newest(), 1);
+    segmentFiles.retireOldest();
+    segmentFiles.close();
     Path file = folder.resolve("%016x.log".formatted(1));
     Files.writeString(file, Files.readString(file, ISO_8859_1).replace("a3", "a4"), ISO_8859_1);
     assertThat(salvage(new HashSet<>())).isEqualTo(Map.of("b", "b3", "c", "c2"));
@@ -116,26 +117,26 @@ class LogSalvageTest {
   }
 
   private byte[] write(boolean vouched) throws IOException {
-    var segments = new Segments(folder, StoreKind.LOG);
-    segments.extend();
+    var segmentFiles = new SegmentFiles(folder, StoreKind.LOG);
+    segmentFiles.extend();
     for (List<String> values : BLOCKS) {
-      blockOf(values).writeTo(segments.newest(), 0);
+      blockOf(values).writeTo(segmentFiles.newest(), 0);
     }
     if (vouched) {
-      blockOf(List.of()).writeTo(segments.newest(), 0);
+      blockOf(List.of()).writeTo(segmentFiles.newest(), 0);
     }
-    segments.close();
+    segmentFiles.close();
     return Files.readAllBytes(file());
   }
 
-  private static Block blockOf(List<String> values) {
-    var block = new Block(new byte[PAGE_BYTES]);
+  private static LogBlock blockOf(List<String> values) {
+    var logBlock = new LogBlock(new byte[PAGE_BYTES]);
     for (String value : values) {
-      Edits edits = new LogIndex(ownerOf(value)).newEdits();
-      edits.put(Bytes.EMPTY, value.getBytes(ISO_8859_1), value.length());
-      edits.appendTo(block);
+      LogRecordFormat logRecordFormat = new LogIndex(ownerOf(value)).newEdits();
+      logRecordFormat.put(Bytes.EMPTY, value.getBytes(ISO_8859_1), value.length());
+      logRecordFormat.appendTo(logBlock);
     }
-    return block;
+    return logBlock;
   }
 
   private static String ownerOf(String value) {
@@ -144,16 +145,17 @@ class LogSalvageTest {
 
   private Map<String, String> salvage(Set<String> lost) throws IOException {
     var indexes = new HashMap<String, LogIndex>();
-    var segments = new Segments(folder, StoreKind.LOG);
+    var segmentFiles = new SegmentFiles(folder, StoreKind.LOG);
     try {
-      segments.salvage(
-          (block, writes) ->
-              Edits.replay(block, writes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)),
+      segmentFiles.salvage(
+          (logBlock, writes) ->
+              LogRecordFormat.replay(
+                  logBlock, writes, owner -> indexes.computeIfAbsent(owner, LogIndex::new)),
           lost);
       indexes.keySet().removeAll(lost);
       return rowsIn(indexes);
     } finally {
-      segments.close();
+      segmentFiles.close();
     }
   }
 

@@ -126,13 +126,13 @@ class SharedLogTest {
   @Test
   void aBlockThatPassesItsChecksumIsStillParsedWithCare() {
     byte[] valid = {1, 0, 0, 0, 1, 'o', 0, 0, 0, 0, 2, 0, 0, 0, 1, 'k', 0, 0, 0, 2, 7, 7};
-    Edits.replay(Block.storedAt(null, 0), ByteBuffer.wrap(valid), LogIndex::new);
+    LogRecordFormat.replay(LogBlock.storedAt(null, 0), ByteBuffer.wrap(valid), LogIndex::new);
     var random = new Random(1);
     int reported = 0;
     for (int run = 0; run < 20_000; run++) {
       try {
-        Edits.replay(
-            Block.storedAt(null, 0), ByteBuffer.wrap(Damage.to(valid, random)), LogIndex::new);
+        LogRecordFormat.replay(
+            LogBlock.storedAt(null, 0), ByteBuffer.wrap(Damage.to(valid, random)), LogIndex::new);
       } catch (DamagedDisk expected) {
         reported++;
       }

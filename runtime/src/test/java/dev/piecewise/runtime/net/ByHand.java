@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 
 /** The dialler's side of the handshake, for tests that play a peer of node 0. */
 final class ByHand {
-  static final Secret SECRET = Secret.draw();
+  static final ClusterSecret SECRET = ClusterSecret.draw();
 
   private ByHand() {}
 
@@ -27,11 +27,13 @@ final class ByHand {
     var handshake = Handshake.dialling(SECRET, 0, Endpoints.ofDialled(channel));
     channel.writeInbound(handshake.challenge());
     channel.writeInbound(
-        handshake.take(contentOf(LinkTest.bytesOf(channel.readOutbound()))).orElseThrow());
+        handshake
+            .take(contentOf(PeerConnectionTest.bytesOf(channel.readOutbound())))
+            .orElseThrow());
   }
 
   static void write(Socket socket, ByteBuf frame) throws IOException {
-    socket.getOutputStream().write(LinkTest.bytesOf(frame));
+    socket.getOutputStream().write(PeerConnectionTest.bytesOf(frame));
   }
 
   /** One whole frame. */

@@ -4,7 +4,7 @@ import static dev.piecewise.runtime.net.ByHand.SECRET;
 import static dev.piecewise.runtime.net.ByHand.contentOf;
 import static dev.piecewise.runtime.net.ByHand.read;
 import static dev.piecewise.runtime.net.ByHand.write;
-import static dev.piecewise.runtime.net.LinkTest.bytesOf;
+import static dev.piecewise.runtime.net.PeerConnectionTest.bytesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Interface;
@@ -42,7 +42,7 @@ class HandshakeTest implements Network.Listener {
   private static final byte[] HELLO = bytesOf(new Hello("cluster", 1, 0).toFrame());
   private static final byte[] INQUIRY = bytesOf(Frames.empty(Frames.INQUIRY));
   private static final byte[] MESSAGE =
-      LinkTest.frameOf(CODEC.encode(new Envelope(FACE.at(0), "")));
+      PeerConnectionTest.frameOf(CODEC.encode(new Envelope(FACE.at(0), "")));
 
   /** How a stranger comes by a proof. */
   enum Forgery {
@@ -82,8 +82,8 @@ class HandshakeTest implements Network.Listener {
     }
     assertThat(believed).containsExactly(FACE.at(0));
     try (Socket inquirer = ByHand.proved(dial(address))) {
-      assertThat(Inquiry.Answer.read(contentOf(lastWords(inquirer, INQUIRY))))
-          .contains(new Inquiry.Answer(0, "cluster", ""));
+      assertThat(ClusterIdQuery.Answer.read(contentOf(lastWords(inquirer, INQUIRY))))
+          .contains(new ClusterIdQuery.Answer(0, "cluster", ""));
     }
   }
 
@@ -96,7 +96,7 @@ class HandshakeTest implements Network.Listener {
       try (Socket stranger = dial(address)) {
         write(
             stranger,
-            Handshake.dialling(Secret.draw(), 0, Endpoints.ofDialled(stranger)).challenge());
+            Handshake.dialling(ClusterSecret.draw(), 0, Endpoints.ofDialled(stranger)).challenge());
         read(stranger);
         assertThat(lastWords(stranger, opening, MESSAGE)).isEmpty();
       }
@@ -112,7 +112,9 @@ class HandshakeTest implements Network.Listener {
     assertThat(believed).isEmpty();
 
     InetSocketAddress unfounded = freeAddress();
-    try (var _ = new Inquiry.Responder(SECRET, unfounded, new Inquiry.Answer(0, "cluster", ""))) {
+    try (var _ =
+        new ClusterIdQuery.Responder(
+            SECRET, unfounded, new ClusterIdQuery.Answer(0, "cluster", ""))) {
       assertThat(dialWith(forgery, unfounded, INQUIRY)).isEmpty();
     }
   }
@@ -121,12 +123,14 @@ class HandshakeTest implements Network.Listener {
   void aNodeThatAwaitsItsFoundingKeepsOnlySoManyStrangers() throws IOException {
     InetSocketAddress unfounded = freeAddress();
     var strangers = new ArrayList<Socket>();
-    try (var _ = new Inquiry.Responder(SECRET, unfounded, new Inquiry.Answer(0, "cluster", ""))) {
-      while (strangers.size() <= Crowd.MOST_STRANGERS) {
+    try (var _ =
+        new ClusterIdQuery.Responder(
+            SECRET, unfounded, new ClusterIdQuery.Answer(0, "cluster", ""))) {
+      while (strangers.size() <= ConnectionLimiter.MOST_STRANGERS) {
         strangers.add(dial(unfounded));
       }
       // Once a later inquiry has its answer, all of those have been accepted.
-      while (Inquiry.ask(SECRET, address, 0, unfounded).isEmpty()) {
+      while (ClusterIdQuery.ask(SECRET, address, 0, unfounded).isEmpty()) {
         assertThat(Thread.interrupted()).isFalse();
       }
       Socket first = strangers.getFirst();
@@ -145,16 +149,17 @@ class HandshakeTest implements Network.Listener {
     try (var squatter = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       var place = (InetSocketAddress) squatter.getLocalSocketAddress();
       network.meet(1, place);
-      Outbox outbox = network.newOutbox();
-      outbox.add(new Envelope(FACE.at(1), "private"));
-      outbox.flush();
+      FrameBatcher frameBatcher = network.newOutbox();
+      frameBatcher.add(new Envelope(FACE.at(1), "private"));
+      frameBatcher.flush();
       assertThat(acceptWith(forgery, squatter, HELLO, MESSAGE)).isEmpty();
       assertThat(believed).isEmpty();
     }
     try (var squatter = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       var place = (InetSocketAddress) squatter.getLocalSocketAddress();
-      var inquiry = CompletableFuture.supplyAsync(() -> Inquiry.ask(SECRET, address, 1, place));
-      byte[] lie = bytesOf(new Inquiry.Answer(1, "another", "").toFrame());
+      var inquiry =
+          CompletableFuture.supplyAsync(() -> ClusterIdQuery.ask(SECRET, address, 1, place));
+      byte[] lie = bytesOf(new ClusterIdQuery.Answer(1, "another", "").toFrame());
       try {
         assertThat(acceptWith(forgery, squatter, lie)).isEmpty();
       } catch (IOException _) {
@@ -211,12 +216,12 @@ class HandshakeTest implements Network.Listener {
   /** Returns all that the node says after its challenge. */
   private static byte[] dialWith(Forgery forgery, InetSocketAddress node, byte[] opening)
       throws IOException {
-    Secret secret = forgery == Forgery.ANOTHER_SECRET ? Secret.draw() : SECRET;
+    ClusterSecret clusterSecret = forgery == Forgery.ANOTHER_SECRET ? ClusterSecret.draw() : SECRET;
     try (Socket earlier = dial(node);
         Socket stranger = dial(node)) {
       var ends =
           Endpoints.ofDialled(forgery == Forgery.FROM_ANOTHER_CONNECTION ? earlier : stranger);
-      var handshake = Handshake.dialling(secret, forgery == Forgery.RELAYED ? 2 : 0, ends);
+      var handshake = Handshake.dialling(clusterSecret, forgery == Forgery.RELAYED ? 2 : 0, ends);
       byte[] challenge = bytesOf(handshake.challenge());
       stranger.getOutputStream().write(challenge);
       byte[] answer = read(stranger);
@@ -243,7 +248,7 @@ class HandshakeTest implements Network.Listener {
   /** Poses as node 1, and returns all that the dialler says after its proof. */
   private static byte[] acceptWith(Forgery forgery, ServerSocket squatter, byte[]... lies)
       throws IOException {
-    Secret secret = forgery == Forgery.ANOTHER_SECRET ? Secret.draw() : SECRET;
+    ClusterSecret clusterSecret = forgery == Forgery.ANOTHER_SECRET ? ClusterSecret.draw() : SECRET;
     int listener = forgery == Forgery.RELAYED ? 2 : 1;
     try (Socket victim = squatter.accept()) {
       byte[] challenge = read(victim);
@@ -254,13 +259,13 @@ class HandshakeTest implements Network.Listener {
                 ends.dialler(), new InetSocketAddress("127.0.9.66", squatter.getLocalPort()));
       }
       if (forgery == Forgery.REPLAYED) {
-        challenge = bytesOf(Handshake.dialling(secret, listener, ends).challenge());
+        challenge = bytesOf(Handshake.dialling(clusterSecret, listener, ends).challenge());
       }
-      byte[] answer = bytesOf(Handshake.listening(secret, listener, ends).challenge());
+      byte[] answer = bytesOf(Handshake.listening(clusterSecret, listener, ends).challenge());
       victim.getOutputStream().write(forgery == Forgery.REFLECTED ? challenge : answer);
       byte[] proof = read(victim);
       if (forgery != Forgery.REFLECTED) {
-        proof = listenersProof(secret, listener, ends, challenge, answer);
+        proof = listenersProof(clusterSecret, listener, ends, challenge, answer);
       }
       victim.getOutputStream().write(proof);
       return lastWords(victim, lies);
@@ -286,7 +291,7 @@ class HandshakeTest implements Network.Listener {
   }
 
   private static byte[] listenersProof(
-      Secret secret, int node, Endpoints ends, byte[] challenge, byte[] answer) {
+      ClusterSecret clusterSecret, int node, Endpoints ends, byte[] challenge, byte[] answer) {
     int start = challenge.length - 32;
     byte[] text =
         ByteBuffer.allocate(1 + Integer.BYTES + 64 + ends.toBytes().length)
@@ -296,7 +301,7 @@ class HandshakeTest implements Network.Listener {
             .put(answer, start, 32)
             .put(ends.toBytes())
             .array();
-    return bytesOf(Frames.seal(Frames.begin(Frames.PROOF, 0).writeBytes(secret.sign(text))));
+    return bytesOf(Frames.seal(Frames.begin(Frames.PROOF, 0).writeBytes(clusterSecret.sign(text))));
   }
 
   private static byte[] replyOf(Handshake handshake, byte[] frame) {

@@ -89,7 +89,7 @@ class HostilePeersTest implements Network.Listener {
   void aFloodOfStrangersPushesOutOnlyStrangers() throws IOException {
     Socket silent = connect(ELSEWHERE);
     Socket unknown = greet(99, ELSEWHERE);
-    for (int node = 100; node < 100 + Crowd.MOST_STRANGERS; node++) {
+    for (int node = 100; node < 100 + ConnectionLimiter.MOST_STRANGERS; node++) {
       greet(node, ELSEWHERE);
     }
     assertClosedBeforeAnySweep(silent);
@@ -114,7 +114,7 @@ class HostilePeersTest implements Network.Listener {
   @Test
   void unfinishedFramesShareOneBudget() throws IOException {
     var hoarders = List.of(greet(7, ELSEWHERE), greet(8, ELSEWHERE), greet(9, ELSEWHERE));
-    int megabytes = (int) (Crowd.MOST_UNFINISHED_BYTES >> 20) / hoarders.size() + 3;
+    int megabytes = (int) (ConnectionLimiter.MOST_UNFINISHED_BYTES >> 20) / hoarders.size() + 3;
     for (Socket hoarder : hoarders) {
       OutputStream out = hoarder.getOutputStream();
       out.write(ByteBuffer.allocate(8).putInt(Frames.MAX_BYTES).array());
@@ -168,13 +168,13 @@ class HostilePeersTest implements Network.Listener {
         new Network.Settings(
             "cluster", ByHand.SECRET, 0, address, Duration.ofHours(1), Duration.ZERO);
     try (var deserted = new Network(settings, CODEC, this)) {
-      var channel = new EmbeddedChannel(new Link(deserted, null));
+      var channel = new EmbeddedChannel(new PeerConnection(deserted, null));
       ByHand.prove(channel);
       channel.pipeline().addFirst(deaf);
       channel.writeInbound(wrappedBuffer(helloFrom(7)), Unpooled.copyInt(1 << 20, 0));
       for (int sweep = 0; sweep < 4 && channel.isOpen(); sweep++) {
         channel.writeInbound(wrappedBuffer(more));
-        channel.advanceTimeBy(Link.SWEEP_SECONDS, SECONDS);
+        channel.advanceTimeBy(PeerConnection.SWEEP_SECONDS, SECONDS);
         channel.runScheduledPendingTasks();
       }
       return channel.isOpen();
@@ -182,7 +182,7 @@ class HostilePeersTest implements Network.Listener {
   }
 
   private static void assertClosedBeforeAnySweep(Socket socket) throws IOException {
-    socket.setSoTimeout(1000 * Link.SWEEP_SECONDS / 2);
+    socket.setSoTimeout(1000 * PeerConnection.SWEEP_SECONDS / 2);
     try {
       socket.getInputStream().transferTo(OutputStream.nullOutputStream());
     } catch (SocketException _) {
@@ -203,12 +203,12 @@ class HostilePeersTest implements Network.Listener {
   }
 
   private static byte[] helloFrom(int node) {
-    return LinkTest.bytesOf(new Hello("cluster", node, 0).toFrame());
+    return PeerConnectionTest.bytesOf(new Hello("cluster", node, 0).toFrame());
   }
 
   private static byte[] frameOf(int count, String name) {
     byte[] message = CODEC.encode(new Envelope(FACE.at(0, name), ""));
-    return LinkTest.frameOf(Collections.nCopies(count, message).toArray(byte[][]::new));
+    return PeerConnectionTest.frameOf(Collections.nCopies(count, message).toArray(byte[][]::new));
   }
 
   @Override

@@ -3,10 +3,10 @@ package dev.piecewise.cli.bugs.schedule;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Counterexample;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Reaction;
+import dev.piecewise.checker.step.HandlerEffects;
 import dev.piecewise.checker.step.Step;
-import dev.piecewise.checker.world.Ready;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.world.EnabledStep;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Crash;
 import java.time.Duration;
@@ -30,18 +30,18 @@ final class Conductor {
   private static final int MOST_MACHINES = 64;
 
   private final World world;
-  private final Consumer<Input> onStep;
+  private final Consumer<StepInput> onStep;
   private final List<Pattern> holds = new ArrayList<>();
   private final List<Pattern> cuts = new ArrayList<>();
-  private final List<Input> delayed = new ArrayList<>();
-  private final IdentityHashMap<Reaction.Timer, Long> deadlines = new IdentityHashMap<>();
+  private final List<StepInput> delayed = new ArrayList<>();
+  private final IdentityHashMap<HandlerEffects.Timer, Long> deadlines = new IdentityHashMap<>();
 
   /** What has been taken since the last {@link #expect}. */
-  private final List<Ready> recent = new ArrayList<>();
+  private final List<EnabledStep> recent = new ArrayList<>();
 
   private long nowMillis;
 
-  Conductor(World world, Consumer<Input> onStep) {
+  Conductor(World world, Consumer<StepInput> onStep) {
     this.world = world;
     this.onStep = onStep;
   }
@@ -59,7 +59,7 @@ final class Conductor {
   /** Ends a hold, but what it has caught stays in flight until it is asked for. */
   void delay(Pattern pattern) {
     release(pattern);
-    matching(pattern).forEach(step -> delayed.add(step.input));
+    matching(pattern).forEach(step -> delayed.add(step.stepInput));
   }
 
   void cut(Pattern pattern) {
@@ -71,14 +71,14 @@ final class Conductor {
   }
 
   /** Takes all that matches now, though it be held or delayed. */
-  void take(Predicate<Ready> wanted) {
-    List<Ready> steps = matching(wanted);
+  void take(Predicate<EnabledStep> wanted) {
+    List<EnabledStep> steps = matching(wanted);
     if (steps.isEmpty()) {
       throw new Schedule.Astray("no such step is possible");
     }
-    for (Ready step : steps) {
-      delayed.remove(step.input);
-      if (world.allows(step.input)) {
+    for (EnabledStep step : steps) {
+      delayed.remove(step.stepInput);
+      if (world.allows(step.stepInput)) {
         take(step);
       }
     }
@@ -86,32 +86,32 @@ final class Conductor {
 
   /** Delivers messages, and delays a copy of each. */
   void duplicate(Pattern pattern) {
-    List<Ready> messages = matching(pattern);
+    List<EnabledStep> messages = matching(pattern);
     delay(pattern);
-    messages.forEach(message -> apply(new Input.Duplicate(message.envelope())));
+    messages.forEach(message -> apply(new StepInput.Duplicate(message.envelope())));
   }
 
   /** Whatever was not synced is lost. */
   void crash(int node, Crash crash) {
-    apply(new Input.CrashNode(node, crash));
+    apply(new StepInput.CrashNode(node, crash));
   }
 
   /** A crash that keeps just the first of each machine's unsynced writes. */
   void tear(int node) {
-    apply(new Input.CrashNode(node, Crash.INTACT_DISK), Collections.nCopies(MOST_MACHINES, 1));
+    apply(new StepInput.CrashNode(node, Crash.INTACT_DISK), Collections.nCopies(MOST_MACHINES, 1));
   }
 
   void settle() {
     for (int steps = 0; steps < MOST_STEPS_TO_SETTLE; steps++) {
-      Ready next =
+      EnabledStep next =
           free().stream()
-              .filter(step -> step.input.calm() != Input.Calm.NEVER && !isTimer(step))
-              .min(Comparator.comparing(step -> step.input.calm()))
+              .filter(step -> step.stepInput.calm() != StepInput.Calm.NEVER && !isTimer(step))
+              .min(Comparator.comparing(step -> step.stepInput.calm()))
               .orElse(null);
       if (next == null) {
         return;
       } else if (next.isRemoteMessage() && cuts.stream().anyMatch(cut -> cut.test(next))) {
-        apply(new Input.Lose(next.envelope()));
+        apply(new StepInput.Lose(next.envelope()));
       } else {
         take(next);
       }
@@ -156,7 +156,7 @@ final class Conductor {
   }
 
   private boolean tick(long end) {
-    Ready first =
+    EnabledStep first =
         free().stream()
             .filter(step -> isTimer(step) && deadlineOf(step) <= end)
             .min(Comparator.comparingLong(this::deadlineOf))
@@ -168,40 +168,41 @@ final class Conductor {
     return first != null;
   }
 
-  private long deadlineOf(Ready timer) {
+  private long deadlineOf(EnabledStep timer) {
     return deadlines.get(world.timerOf(timer));
   }
 
-  private static boolean isTimer(Ready step) {
-    return step.input instanceof Input.Remind remind && remind.urgency() == Input.Urgency.TIMER;
+  private static boolean isTimer(EnabledStep step) {
+    return step.stepInput instanceof StepInput.Remind remind
+        && remind.urgency() == StepInput.Urgency.TIMER;
   }
 
-  private List<Ready> free() {
+  private List<EnabledStep> free() {
     var late = new ArrayList<>(delayed);
     return matching(
-        step -> !late.remove(step.input) && holds.stream().noneMatch(hold -> hold.test(step)));
+        step -> !late.remove(step.stepInput) && holds.stream().noneMatch(hold -> hold.test(step)));
   }
 
-  private List<Ready> matching(Predicate<Ready> wanted) {
-    var ready = new ArrayList<Ready>();
+  private List<EnabledStep> matching(Predicate<EnabledStep> wanted) {
+    var ready = new ArrayList<EnabledStep>();
     world.ready(ready);
     return ready.stream().filter(wanted).toList();
   }
 
-  private void take(Ready step) {
+  private void take(EnabledStep step) {
     recent.add(step);
-    apply(step.input);
+    apply(step.stepInput);
   }
 
-  private void apply(Input input) {
-    apply(input, List.of());
+  private void apply(StepInput stepInput) {
+    apply(stepInput, List.of());
   }
 
-  private void apply(Input input, List<Integer> choices) {
-    onStep.accept(input);
-    world.take(input, Choices.following(choices), Step.WHOLE);
+  private void apply(StepInput stepInput, List<Integer> choices) {
+    onStep.accept(stepInput);
+    world.take(stepInput, Choices.following(choices), Step.WHOLE);
     if (world.lastReaction() != null) {
-      for (Reaction.Timer timer : world.lastReaction().timers) {
+      for (HandlerEffects.Timer timer : world.lastReaction().timers) {
         deadlines.put(timer, nowMillis + timer.earliest().toMillis());
       }
     }

@@ -26,7 +26,7 @@ final class Director implements Machine<Resharding.Report>, Spontaneous {
         "split", step -> tell(new Resharding.Split(EPOCH, SLOT_OF_B, CHILD, ADDRESS), step));
     actions.may(
         "call the split off",
-        step -> tell(new Resharding.CallOff(EPOCH, CHILD.shard(), ADDRESS), step));
+        step -> tell(new Resharding.CancelSplit(EPOCH, CHILD.shard(), ADDRESS), step));
   }
 
   @Override

@@ -1,21 +1,21 @@
 package dev.piecewise.cli.bugs.schedule;
 
-import dev.piecewise.checker.world.Ready;
+import dev.piecewise.checker.world.EnabledStep;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** Picks steps out. Each word must fit, as in {@code Append|Install 0>1,2 term=3}. */
-record Pattern(String text, List<Predicate<Ready>> words) implements Predicate<Ready> {
+record Pattern(String text, List<Predicate<EnabledStep>> words) implements Predicate<EnabledStep> {
   static Pattern of(String text) {
     return new Pattern(text, List.of(text.split(" +")).stream().map(Pattern::word).toList());
   }
 
   @Override
-  public boolean test(Ready step) {
+  public boolean test(EnabledStep step) {
     return words.stream().allMatch(word -> word.test(step));
   }
 
-  private static Predicate<Ready> word(String word) {
+  private static Predicate<EnabledStep> word(String word) {
     if (word.startsWith("!")) {
       return word(word.substring(1)).negate();
     } else if (word.startsWith("@")) {
@@ -23,16 +23,16 @@ record Pattern(String text, List<Predicate<Ready>> words) implements Predicate<R
       return step -> nodes.test(nodeOf(step));
     } else if (word.contains(">")) {
       String[] ends = word.split("<?>", 2);
-      Predicate<Ready> forth = link(ends[0], ends[1]);
+      Predicate<EnabledStep> forth = link(ends[0], ends[1]);
       return word.contains("<>") ? forth.or(link(ends[1], ends[0])) : forth;
     } else if (word.matches("[A-Z][A-Za-z_|]+")) {
       List<String> kinds = List.of(word.split("\\|"));
-      return step -> kinds.contains(step.input.kind());
+      return step -> kinds.contains(step.stepInput.kind());
     }
-    return step -> step.input.toString().contains(word);
+    return step -> step.stepInput.toString().contains(word);
   }
 
-  private static Predicate<Ready> link(String from, String to) {
+  private static Predicate<EnabledStep> link(String from, String to) {
     Predicate<Integer> senders = nodes(from);
     Predicate<Integer> receivers = nodes(to);
     return step ->
@@ -43,7 +43,7 @@ record Pattern(String text, List<Predicate<Ready>> words) implements Predicate<R
     return list.equals("*") ? _ -> true : Stage.numbers(list)::contains;
   }
 
-  private static int nodeOf(Ready step) {
+  private static int nodeOf(EnabledStep step) {
     return step.target.address().node();
   }
 }

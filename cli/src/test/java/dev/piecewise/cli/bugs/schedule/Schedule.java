@@ -2,12 +2,12 @@ package dev.piecewise.cli.bugs.schedule;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
-import dev.piecewise.checker.refine.Acceptor;
-import dev.piecewise.checker.step.Allowance;
+import dev.piecewise.checker.refine.SubsetAutomaton;
+import dev.piecewise.checker.step.ClosedSystem;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Coverage;
-import dev.piecewise.checker.step.Input;
-import dev.piecewise.checker.step.Wiring;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Crash;
 import java.time.Duration;
@@ -68,7 +68,7 @@ public final class Schedule implements BiFunction<String, Consumer<Object>, Stri
     try {
       conductor = new Conductor(worldOf(Stage.of(lines)), listener::accept);
       conductor.pass(FOUNDING);
-      conductor.expect(Pattern.of("Lead"));
+      conductor.expect(Pattern.of("BecameLeader"));
       for (String line : lines) {
         current = line;
         listener.accept("> " + line);
@@ -84,14 +84,17 @@ public final class Schedule implements BiFunction<String, Consumer<Object>, Stri
   }
 
   private static World worldOf(Check stage) {
-    Wiring wiring = Wiring.of(stage);
-    var allowance = new Allowance(Options.standard());
+    ClosedSystem closedSystem = ClosedSystem.of(stage);
+    var resourceLimits = new ResourceLimits(Options.standard());
     return new World(
-        wiring,
+        closedSystem,
         () ->
             stage
                 .model()
-                .map(_ -> new Acceptor(wiring, allowance, new Coverage(stage)).start())
+                .map(
+                    _ ->
+                        new SubsetAutomaton(closedSystem, resourceLimits, new Coverage(stage))
+                            .start())
                 .orElse(null),
         false);
   }
@@ -136,7 +139,7 @@ public final class Schedule implements BiFunction<String, Consumer<Object>, Stri
   private void choose(String name, String where) {
     conductor.take(
         Pattern.of(where)
-            .and(step -> step.input instanceof Input.Act act && act.name().equals(name)));
+            .and(step -> step.stepInput instanceof StepInput.Act act && act.name().equals(name)));
   }
 
   private void attempt(Action action) {

@@ -9,26 +9,26 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
-import dev.piecewise.store.contracts.log.model.Logs;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.shard.Resharding;
-import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.shard.model.ShardPieces;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.coordinator.checks.Coordinators;
-import dev.piecewise.store.participant.Settings;
-import dev.piecewise.store.participant.checks.Participants;
-import dev.piecewise.store.proof.StoreProof;
+import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
+import dev.piecewise.store.participant.ParticipantSettings;
+import dev.piecewise.store.participant.checks.ParticipantPieces;
+import dev.piecewise.store.proof.StorePlan;
 import dev.piecewise.store.replication.ReplicationSettings;
-import dev.piecewise.store.replication.checks.Replicas;
+import dev.piecewise.store.replication.checks.RaftPieces;
 import dev.piecewise.store.server.connection.ConnectionSettings;
-import dev.piecewise.store.server.connection.Line;
-import dev.piecewise.store.server.connection.model.AnyClient.Habits;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.connection.model.AnySocket.Habits;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
-import dev.piecewise.store.table.checks.RealTables;
+import dev.piecewise.store.table.checks.RealTablePieces;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,18 +51,19 @@ final class Stage {
           ReplicationSettings.Retention.NONE);
 
   /** Votes are forgotten only when a schedule fires the timer. */
-  private static final Settings PARTICIPANT =
-      new Settings(
-          Participants.PLAIN.limits(),
-          Participants.TIGHT.patience(),
-          Participants.PLAIN.copying(),
+  private static final ParticipantSettings PARTICIPANT =
+      new ParticipantSettings(
+          ParticipantPieces.PLAIN.limits(),
+          ParticipantPieces.TIGHT.patience(),
+          ParticipantPieces.PLAIN.copying(),
           Duration.ofDays(1),
           Optional.empty());
 
   private static final ShardMap MAP = ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5)));
   private static final List<Integer> CLIENTS = List.of(10, 11, 12);
-  private static final Map<Bytes, Cell> KEYS =
-      Stream.of("a", "b", "c", "d", "f").collect(Collectors.toMap(Bytes::of, _ -> Cell.ABSENT));
+  private static final Map<Bytes, VersionedValue> KEYS =
+      Stream.of("a", "b", "c", "d", "f")
+          .collect(Collectors.toMap(Bytes::of, _ -> VersionedValue.ABSENT));
 
   private Stage() {}
 
@@ -89,8 +90,8 @@ final class Stage {
     List<Integer> nodes = Stream.concat(founders.stream(), spares.stream()).toList();
     Demand demand = new Demand(PLENTY, PLENTY, PLENTY).changing(List.of(wanted));
     return Check.named("log")
-        .of(Logs.promising(Replicas.real("", founders, spares, LOG)))
-        .within(Logs.anyClient("", nodes, demand));
+        .of(LogPieces.promising(RaftPieces.real("", founders, spares, LOG)))
+        .within(LogPieces.anyClient("", nodes, demand));
   }
 
   /** Everything from the connection to the log, which must look like one serial Redis. */
@@ -103,15 +104,17 @@ final class Stage {
             .orElseThrow();
     Piece all =
         ConnectionPieces.real(coordinators, ConnectionSettings.STANDARD)
-            .and(Coordinators.real(coordinators, MAP, Coordinators.PATIENT))
-            .and(Shards.promising(shards, Map.of()))
+            .and(CoordinatorPieces.real(coordinators, MAP, CoordinatorPieces.PATIENT))
+            .and(ShardPieces.promising(shards, Map.of()))
             .and(
                 Piece.model("director")
                     .bind(_ -> new Director(), Resharding.DIRECTOR)
                     .start(Director.ADDRESS));
     Interface<?>[] inner =
         all.composition().exported().stream()
-            .filter(face -> !face.equals(Line.CONNECTION) && !face.equals(Line.SOCKET))
+            .filter(
+                face ->
+                    !face.equals(SocketProtocol.CONNECTION) && !face.equals(SocketProtocol.SOCKET))
             .toArray(Interface<?>[]::new);
     List<Habits> habits = CLIENTS.stream().map(node -> habitsOf(node, text)).toList();
     return Check.named("store")
@@ -123,33 +126,35 @@ final class Stage {
   /** The whole of a cluster of four nodes, with its directory and hosts. */
   private static Check cluster(List<String> lines) {
     Check whole =
-        new StoreProof()
+        new StorePlan()
             .checks().stream()
                 .filter(check -> check.name().equals("store.resharding"))
                 .findFirst()
                 .orElseThrow();
-    List<Change> changes =
+    List<TopologyChange> changes =
         lines.stream().filter(line -> line.startsWith("order ")).map(Stage::changeOf).toList();
     return Check.named("cluster")
         .of(whole.subject())
         .refines(whole.model().orElseThrow())
-        .within(Placements.anyOperator(List.of(0, 1, 2, 3), changes, PLENTY));
+        .within(PlacementPieces.anyOperator(List.of(0, 1, 2, 3), changes, PLENTY));
   }
 
-  private static Change changeOf(String line) {
+  private static TopologyChange changeOf(String line) {
     List<String> words = List.of(line.split(" +"));
     int shard = Integer.parseInt(words.get(2));
     return words.get(1).equals("split")
-        ? new Change.Split(shard, Optional.empty())
-        : new Change.Move(shard, numbers(words.getLast()));
+        ? new TopologyChange.Split(shard, Optional.empty())
+        : new TopologyChange.Move(shard, numbers(words.getLast()));
   }
 
   private static Piece shard(ShardMap.Owner owner) {
     Piece table =
-        RealTables.stacked(
-            RealTables.replicas(owner.name(), owner.nodes(), RealTables.tiny(PLENTY)),
-            Replicas.real(owner.name(), owner.nodes(), List.of(), LOG));
-    return Participants.real(MAP, owner, PARTICIPANT).and(table).hide(Table.REPLICA, Table.CLIENT);
+        RealTablePieces.stacked(
+            RealTablePieces.replicas(owner.name(), owner.nodes(), RealTablePieces.tiny(PLENTY)),
+            RaftPieces.real(owner.name(), owner.nodes(), List.of(), LOG));
+    return ParticipantPieces.real(MAP, owner, PARTICIPANT)
+        .and(table)
+        .hide(Table.REPLICA, Table.CLIENT);
   }
 
   private static Habits habitsOf(int node, String text) {

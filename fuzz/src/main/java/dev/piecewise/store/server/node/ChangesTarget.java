@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The words of {@code PIECEWISE CHANGE}: refused, or a change that reaches the directory whole. */
 public final class ChangesTarget implements Target {
-  private final Codec codec = Wiring.codec();
+  private final Codec codec = NodeWiring.codec();
 
   @Override
   public void run(byte[] input) {
@@ -19,7 +19,7 @@ public final class ChangesTarget implements Target {
     }
     Object change;
     try {
-      change = Petitions.parse(words.getFirst(), words.subList(1, words.size()));
+      change = ChangeSubmitter.parse(words.getFirst(), words.subList(1, words.size()));
     } catch (IllegalArgumentException _) {
       return;
     }

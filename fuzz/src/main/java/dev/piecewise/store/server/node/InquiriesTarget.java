@@ -2,7 +2,7 @@ package dev.piecewise.store.server.node;
 
 import dev.piecewise.fuzz.Target;
 import dev.piecewise.machine.Require;
-import dev.piecewise.runtime.net.Inquiry;
+import dev.piecewise.runtime.net.ClusterIdQuery;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 
@@ -20,11 +20,11 @@ public final class InquiriesTarget implements Target {
 
   @Override
   public void run(byte[] input) {
-    Inquiry.Answer.read(Unpooled.wrappedBuffer(input)).ifPresent(this::parse);
+    ClusterIdQuery.Answer.read(Unpooled.wrappedBuffer(input)).ifPresent(this::parse);
   }
 
-  private void parse(Inquiry.Answer answer) {
-    Affiliation.parse(config, answer.cluster(), answer.details())
+  private void parse(ClusterIdQuery.Answer answer) {
+    ClusterBinding.parse(config, answer.cluster(), answer.details())
         .ifPresent(
             parsed ->
                 Require.that(

@@ -15,7 +15,7 @@ import java.util.Random;
 
 /** The store's messages and stored rows: what is read can be written, and reads back the same. */
 public final class ValuesTarget implements Target {
-  private final Codec codec = Wiring.codec();
+  private final Codec codec = NodeWiring.codec();
 
   @Override
   public void run(byte[] input) {

@@ -11,19 +11,21 @@ import java.util.List;
 public final class RequestsTarget implements Target {
   @Override
   public void run(byte[] input) {
-    List<Request> whole = read(input, input.length);
+    List<RespRequest> whole = read(input, input.length);
     Require.that(whole.equals(read(input, 1)), "byte by byte reads the same");
     Require.that(whole.equals(read(input, 7)), "in small pieces reads the same");
   }
 
-  private static List<Request> read(byte[] input, int step) {
+  private static List<RespRequest> read(byte[] input, int step) {
     var reader = new RequestReader();
-    var requests = new ArrayList<Request>();
+    var requests = new ArrayList<RespRequest>();
     for (int at = 0; at < input.length; at += step) {
       ByteBuf piece = Unpooled.wrappedBuffer(input, at, Math.min(step, input.length - at));
-      for (Request request = reader.next(piece); request != null; request = reader.next(piece)) {
-        requests.add(request);
-        if (request instanceof Request.Malformed) {
+      for (RespRequest respRequest = reader.next(piece);
+          respRequest != null;
+          respRequest = reader.next(piece)) {
+        requests.add(respRequest);
+        if (respRequest instanceof RespRequest.Malformed) {
           return requests;
         }
       }

@@ -4,8 +4,8 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +30,9 @@ import java.util.stream.Stream;
  * <p>Reads of one key have a limit of their own, and count against no other. They hold no keys, and
  * one that waits for a hot key says nothing about the load.
  *
- * <p>So have the {@link Sweeps}, which may wait at a healthy shard for as long as an attempt is in
- * doubt there. Their limit is fixed, and they keep their permits, which bound the keys they gather.
+ * <p>So have the {@link KeyspaceHandlers}, which may wait at a healthy shard for as long as an
+ * attempt is in doubt there. Their limit is fixed, and they keep their permits, which bound the
+ * keys they gather.
  */
 final class AdmissionControl {
   /** One resend in so many transactions makes it worth looking every id up first. */
@@ -45,9 +46,9 @@ final class AdmissionControl {
    */
   private static final int UNANSWERED_PER_PERMIT = 16;
 
-  private final Settings settings;
-  private final Settings.Admission limits;
-  private final Routes routes;
+  private final CoordinatorSettings coordinatorSettings;
+  private final CoordinatorSettings.Admission limits;
+  private final RoutingTable routingTable;
   private final LatencyTarget target;
   private final ShedClients shed;
   private final AdmissionQueue cluster;
@@ -73,21 +74,21 @@ final class AdmissionControl {
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
 
-  AdmissionControl(Routes routes, Settings settings) {
-    this.routes = routes;
-    this.settings = settings;
-    limits = settings.admission();
+  AdmissionControl(RoutingTable routingTable, CoordinatorSettings coordinatorSettings) {
+    this.routingTable = routingTable;
+    this.coordinatorSettings = coordinatorSettings;
+    limits = coordinatorSettings.admission();
     target = new LatencyTarget(limits.slackMillis());
     shed = new ShedClients(limits.shedding().calmTicks());
-    cluster = newFirstQueue(settings);
-    reads = newFirstQueue(settings);
-    sweeps = newFirstQueue(settings);
+    cluster = newFirstQueue(coordinatorSettings);
+    reads = newFirstQueue(coordinatorSettings);
+    sweeps = newFirstQueue(coordinatorSettings);
   }
 
-  private static AdmissionQueue newFirstQueue(Settings settings) {
-    int least = settings.admission().leastRequests();
+  private static AdmissionQueue newFirstQueue(CoordinatorSettings coordinatorSettings) {
+    int least = coordinatorSettings.admission().leastRequests();
     return new AdmissionQueue(
-        AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), settings);
+        AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), coordinatorSettings);
   }
 
   boolean needsTicks() {
@@ -114,7 +115,7 @@ final class AdmissionControl {
 
   /** How long shards are taking to answer, in ticks. */
   int delayTicks() {
-    return (int) (target.usualMillis() / settings.tick().toMillis());
+    return (int) (target.usualMillis() / coordinatorSettings.tick().toMillis());
   }
 
   int mostUnansweredFor(Ref<?> client) {
@@ -238,18 +239,18 @@ final class AdmissionControl {
     }
     long nowMillis = context.clockMillis();
     int millis = Math.clamp(nowMillis - askedAtMillis, 0, LatencyTarget.LONGEST_MILLIS);
-    Route route = routes.of(slot);
-    routes.responsive.heard(route.leaderNode());
+    LeaderLocator leaderLocator = routingTable.of(slot);
+    routingTable.responsive.heard(leaderLocator.leaderNode());
     if (open.permits.remove(reads)) {
       reads.limit.answered(millis, target.clusterMillis());
       release(reads);
     } else if (open.permits.remove(cluster)) {
       target.heard(millis, logged, cluster.limit.isNearLeast(), nowMillis);
-      target.probeIfLate(millis, route, nowMillis, context);
+      target.probeIfLate(millis, leaderLocator, nowMillis, context);
       cluster.limit.answered(millis, target.clusterMillis());
       release(cluster);
     }
-    AdmissionQueue shard = queueOf(route.shard());
+    AdmissionQueue shard = queueOf(leaderLocator.shard());
     if (open.permits.remove(shard)) {
       shard.limit.answered(millis, target.shardMillis());
       release(shard);
@@ -291,8 +292,11 @@ final class AdmissionControl {
     if (!queue.isForAShard()) {
       return belowLimits;
     }
-    Route route = routes.ofShard(queue.shard);
-    return route == null || route.isDown() || routes.isCutOff() || (route.isOpen() && belowLimits);
+    LeaderLocator leaderLocator = routingTable.ofShard(queue.shard);
+    return leaderLocator == null
+        || leaderLocator.isDown()
+        || routingTable.isCutOff()
+        || (leaderLocator.isOpen() && belowLimits);
   }
 
   private OpenRequest offerToShards(OpenRequest open, Context context) {
@@ -360,10 +364,10 @@ final class AdmissionControl {
       return shards;
     }
     if (open.request.command() instanceof Command.RunOnce once) {
-      shards.add(queueOf(routes.of(Slots.of(once.id())).shard()));
+      shards.add(queueOf(routingTable.of(Slots.of(once.id())).shard()));
     }
     for (Op op : open.ops()) {
-      AdmissionQueue shard = queueOf(routes.of(Slots.of(op.key())).shard());
+      AdmissionQueue shard = queueOf(routingTable.of(Slots.of(op.key())).shard());
       if (!shards.contains(shard)) {
         shards.add(shard);
       }
@@ -374,7 +378,9 @@ final class AdmissionControl {
   private AdmissionQueue queueOf(int shard) {
     AdmissionQueue queue = byShard.get(shard);
     if (queue == null) {
-      queue = new AdmissionQueue(shard, new ConcurrencyLimit(1, limits.firstForAShard()), settings);
+      queue =
+          new AdmissionQueue(
+              shard, new ConcurrencyLimit(1, limits.firstForAShard()), coordinatorSettings);
       byShard.put(shard, queue);
     }
     return queue;
@@ -401,6 +407,7 @@ final class AdmissionControl {
   private void refuse(OpenRequest open, String why, Context context) {
     finish(open);
     context.mark(why);
-    context.send(open.request.client(), new Store.Reply(open.request.tag(), new Answer.TryAgain()));
+    context.send(
+        open.request.client(), new Store.Reply(open.request.tag(), new CommandResult.TryAgain()));
   }
 }

@@ -35,7 +35,7 @@ final class AdmissionQueue {
 
   final ConcurrencyLimit limit;
 
-  private final Settings.Shedding shedding;
+  private final CoordinatorSettings.Shedding shedding;
   private final int patienceTicks;
   private final long patienceMillis;
 
@@ -58,12 +58,12 @@ final class AdmissionQueue {
   /** How often it has grown beyond its peak, with no long gap. */
   private int growths;
 
-  AdmissionQueue(int shard, ConcurrencyLimit limit, Settings settings) {
+  AdmissionQueue(int shard, ConcurrencyLimit limit, CoordinatorSettings coordinatorSettings) {
     this.shard = shard;
     this.limit = limit;
-    shedding = settings.admission().shedding();
-    patienceTicks = settings.patienceTicks();
-    patienceMillis = patienceTicks * settings.tick().toMillis();
+    shedding = coordinatorSettings.admission().shedding();
+    patienceTicks = coordinatorSettings.patienceTicks();
+    patienceMillis = patienceTicks * coordinatorSettings.tick().toMillis();
   }
 
   boolean isForAShard() {

@@ -27,18 +27,19 @@ public final class Coordinator implements Machine<Object> {
   /** The node's pool of memory for what their unfinished rounds have read. */
   public static final String RESULT_MEMORY = "results";
 
-  private final Settings settings;
-  private final Routes routes;
-  private final Attempts attempts = new Attempts();
+  private final CoordinatorSettings coordinatorSettings;
+  private final RoutingTable routingTable;
+  private final AttemptIdGenerator attemptIdGenerator = new AttemptIdGenerator();
   private final AdmissionControl admission;
-  private final Jobs jobs;
+  private final RequestScheduler requestScheduler;
   private boolean ticking;
 
-  public Coordinator(ShardMap map, Settings settings) {
-    this.settings = settings;
-    this.routes = new Routes(map, settings);
-    this.admission = new AdmissionControl(routes, settings);
-    this.jobs = new Jobs(routes, attempts, admission, settings);
+  public Coordinator(ShardMap map, CoordinatorSettings coordinatorSettings) {
+    this.coordinatorSettings = coordinatorSettings;
+    this.routingTable = new RoutingTable(map, coordinatorSettings);
+    this.admission = new AdmissionControl(routingTable, coordinatorSettings);
+    this.requestScheduler =
+        new RequestScheduler(routingTable, attemptIdGenerator, admission, coordinatorSettings);
   }
 
   /**
@@ -46,11 +47,11 @@ public final class Coordinator implements Machine<Object> {
    * only as fresh as the last request to that shard.
    */
   public SortedMap<Integer, Integer> leaders() {
-    return routes.leaders();
+    return routingTable.leaders();
   }
 
   public int openRequests() {
-    return jobs.size();
+    return requestScheduler.size();
   }
 
   /**
@@ -63,12 +64,12 @@ public final class Coordinator implements Machine<Object> {
 
   /** What it has been told of where the shards are. */
   public ShardMap map() {
-    return routes.map();
+    return routingTable.map();
   }
 
   /** Whether it has no work in hand, counts none, and has stopped its timer. */
   public boolean isAtRest() {
-    return !ticking && jobs.isAtRest() && admission.isAtRest();
+    return !ticking && requestScheduler.isAtRest() && admission.isAtRest();
   }
 
   @Override
@@ -86,8 +87,8 @@ public final class Coordinator implements Machine<Object> {
   @Override
   public void remind(Object tick, Context context) {
     ticking = false;
-    routes.tick(context);
-    jobs.tick(context);
+    routingTable.tick(context);
+    requestScheduler.tick(context);
     admission.tick(context);
     moveOn(context);
   }
@@ -95,30 +96,30 @@ public final class Coordinator implements Machine<Object> {
   private void offer(Store.Request request, Context context) {
     OpenRequest open = admission.offer(request, context);
     if (open != null) {
-      jobs.admit(open, context);
+      requestScheduler.admit(open, context);
     }
   }
 
   private void hear(Shard.Reply reply, Context context) {
     switch (reply) {
-      case Shard.Voted voted -> jobs.hear(voted.attempt(), reply, context);
-      case Shard.CitableVote(var voted, var place) -> {
-        jobs.note(voted.attempt(), place);
-        jobs.hear(voted.attempt(), voted, context);
+      case Shard.Voted voted -> requestScheduler.hear(voted.attempt(), reply, context);
+      case Shard.VotedWithPosition(var voted, var place) -> {
+        requestScheduler.note(voted.attempt(), place);
+        requestScheduler.hear(voted.attempt(), voted, context);
       }
-      case Shard.Forgotten forgotten -> jobs.hear(forgotten.attempt(), reply, context);
-      case Shard.Keys keys -> jobs.hear(keys.attempt(), reply, context);
-      case Shard.Counted counted -> jobs.hear(counted.attempt(), reply, context);
-      case Shard.Sealed(long below) -> attempts.sealed(below);
-      case Shard.LatestBirth(long millis) -> attempts.heardOfBirth(millis, context);
-      case Shard.Aged(int shard, long generation) -> routes.aged(shard, generation);
-      case Shard.Overloaded(int shard) -> routes.pause(shard);
-      case Shard.Rerouted(ShardMap.Range route) -> adopt(routes.map().with(route), context);
-      case Shard.Relocated(ShardMap.Owner owner) -> adopt(routes.map().with(owner), context);
+      case Shard.Forgotten forgotten -> requestScheduler.hear(forgotten.attempt(), reply, context);
+      case Shard.Keys keys -> requestScheduler.hear(keys.attempt(), reply, context);
+      case Shard.Counted counted -> requestScheduler.hear(counted.attempt(), reply, context);
+      case Shard.Sealed(long below) -> attemptIdGenerator.sealed(below);
+      case Shard.ClockHint(long millis) -> attemptIdGenerator.heardOfBirth(millis, context);
+      case Shard.GenerationHint(int shard, long generation) -> routingTable.aged(shard, generation);
+      case Shard.Overloaded(int shard) -> routingTable.pause(shard);
+      case Shard.Rerouted(ShardMap.Range route) -> adopt(routingTable.map().with(route), context);
+      case Shard.Relocated(ShardMap.Owner owner) -> adopt(routingTable.map().with(owner), context);
       case Shard.Leader hint -> {
-        if (routes.hear(hint, context)) {
+        if (routingTable.hear(hint, context)) {
           context.mark("found a leader");
-          jobs.resendTo(hint.shard(), context);
+          requestScheduler.resendTo(hint.shard(), context);
         }
         admission.heardOf(hint.shard(), context);
       }
@@ -131,31 +132,32 @@ public final class Coordinator implements Machine<Object> {
    */
   private ShardMap withKnownNodes(ShardMap topology) {
     ShardMap map = topology;
-    for (ShardMap.Owner owner : routes.map().owners()) {
+    for (ShardMap.Owner owner : routingTable.map().owners()) {
       map = map.with(owner);
     }
     return map;
   }
 
   private void adopt(ShardMap map, Context context) {
-    ShardMap former = routes.map();
+    ShardMap former = routingTable.map();
     if (!map.equals(former)) {
       context.mark("map is stale");
-      routes.adopt(map);
-      jobs.reroute(former, context);
+      routingTable.adopt(map);
+      requestScheduler.reroute(former, context);
     }
   }
 
   /** Follows every input: begins whatever there is room for now, and ticks while there is work. */
   private void moveOn(Context context) {
     for (OpenRequest open = admission.next(context); open != null; open = admission.next(context)) {
-      jobs.admit(open, context);
+      requestScheduler.admit(open, context);
     }
     context.nowHolds(REQUEST_MEMORY, admission.openBytes());
-    context.nowHolds(RESULT_MEMORY, jobs.resultBytes());
-    boolean busy = jobs.size() > 0 || admission.needsTicks() || routes.needTicks();
+    context.nowHolds(RESULT_MEMORY, requestScheduler.resultBytes());
+    boolean busy =
+        requestScheduler.size() > 0 || admission.needsTicks() || routingTable.needTicks();
     if (busy && !ticking) {
-      context.setTimer(Reminder.TICK, settings.tick());
+      context.setTimer(Reminder.TICK, coordinatorSettings.tick());
     } else if (ticking && !busy) {
       context.cancel(Reminder.TICK);
     }

@@ -86,12 +86,12 @@ final class LatencyTarget {
     }
   }
 
-  void probeIfLate(int voteMillis, Route route, long nowMillis, Context context) {
+  void probeIfLate(int voteMillis, LeaderLocator leaderLocator, long nowMillis, Context context) {
     int gapMillis = probedShard == NONE ? PROBE_GAP_MILLIS : LONGEST_MILLIS;
     if (voteMillis > promptMillis() && Math.abs(nowMillis - probedAtMillis) >= gapMillis) {
-      probedShard = route.shard();
+      probedShard = leaderLocator.shard();
       probedAtMillis = nowMillis;
-      route.send(new Shard.Probe(context.self(Shard.CLIENT)), context);
+      leaderLocator.send(new Shard.Probe(context.self(Shard.CLIENT)), context);
     }
   }
 

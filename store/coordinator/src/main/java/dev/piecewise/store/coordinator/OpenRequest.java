@@ -1,7 +1,7 @@
 package dev.piecewise.store.coordinator;
 
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.List;
@@ -49,13 +49,13 @@ final class OpenRequest {
     isWideRead =
         request.command() instanceof Command.Run(List<Op> ops)
             && ops.size() >= WIDE_READ_KEYS
-            && ops.stream().noneMatch(Meaning::mayWrite);
+            && ops.stream().noneMatch(OpEvaluator::mayWrite);
   }
 
   boolean isReadOfOneKey() {
     return request.command() instanceof Command.Run(List<Op> ops)
         && ops.size() == 1
-        && !Meaning.mayWrite(ops.getFirst());
+        && !OpEvaluator.mayWrite(ops.getFirst());
   }
 
   boolean isSweep() {

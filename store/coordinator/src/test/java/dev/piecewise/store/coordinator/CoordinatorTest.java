@@ -3,17 +3,17 @@ package dev.piecewise.store.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Failure;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.shard.Cursors;
-import dev.piecewise.store.contracts.shard.Outcome;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,8 +33,8 @@ class CoordinatorTest {
   private static final Bytes ON_SECOND = Bytes.of("a");
   private static final Command TRANSFER =
       new Command.Run(List.of(new Op.Add(ON_FIRST, -1, 0), new Op.Add(ON_SECOND, 1)));
-  private static final Answer COMMITTED = new Answer.Committed(List.of());
-  private static final Vote YES = new Vote.Yes(List.of(Result.DONE));
+  private static final CommandResult COMMITTED = new CommandResult.Committed(List.of());
+  private static final Vote YES = new Vote.Yes(List.of(OpResult.DONE));
 
   private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
 
@@ -43,15 +43,15 @@ class CoordinatorTest {
     rig.ask(TRANSFER);
     vote(0, YES);
     vote(1, YES);
-    assertThat(rig.answers).singleElement().isInstanceOf(Answer.Committed.class);
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
     assertThat(rig.sent).hasSize(4);
     assertThat(rig.isAsleep()).isTrue();
   }
 
   @Test
   void agesFollowTheFastestClockThatAShardHasSeen() {
-    rig.tell(new Shard.LatestBirth(3_600_000));
-    rig.tell(new Shard.LatestBirth(2_000));
+    rig.tell(new Shard.ClockHint(3_600_000));
+    rig.tell(new Shard.ClockHint(2_000));
     rig.pass(7);
     rig.ask(TRANSFER);
     assertThat(rig.sent(Shard.Prepare.class))
@@ -90,7 +90,7 @@ class CoordinatorTest {
     assertThat(rig.sent).hasSize(3);
     vote(1, YES);
     vote(2, YES);
-    assertThat(rig.answers).singleElement().isInstanceOf(Answer.Committed.class);
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
   }
 
   @Test
@@ -143,7 +143,8 @@ class CoordinatorTest {
     assertThat(rig.answers).isEmpty();
     rig.pass(100);
     rig.ask(TRANSFER);
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
+    assertThat(rig.answers)
+        .containsExactly(new CommandResult.TryAgain(), new CommandResult.TryAgain());
     assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
     rig.tell(new Shard.Leader(0, 1, 1));
     rig.ask(TRANSFER);
@@ -155,13 +156,16 @@ class CoordinatorTest {
     rig.ask(TRANSFER);
     rig.ask(TRANSFER);
     rig.ask(TRANSFER);
-    vote(0, new Vote.Declined(0, Failure.CONDITION));
+    vote(0, new Vote.Declined(0, OpFailure.CONDITION));
     rig.pass(4000);
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     vote(2, Vote.Refused.CONFLICT);
     rig.pass(1000);
     assertThat(rig.answers)
-        .containsExactly(new Answer.TryAgain(), new Answer.TryAgain(), new Answer.InDoubt());
+        .containsExactly(
+            new CommandResult.TryAgain(),
+            new CommandResult.TryAgain(),
+            new CommandResult.InDoubt());
   }
 
   @Test
@@ -169,8 +173,8 @@ class CoordinatorTest {
     rig.ask(new Command.Run(List.of(new Op.Get(ON_FIRST), new Op.Get(ON_SECOND))));
     rig.ask(TRANSFER);
     rig.ask(TRANSFER);
-    vote(0, new Vote.Yes(List.of(new Result.Value(Optional.empty()))));
-    vote(2, new Vote.Declined(0, Failure.CONDITION));
+    vote(0, new Vote.Yes(List.of(new OpResult.Value(Optional.empty()))));
+    vote(2, new Vote.Declined(0, OpFailure.CONDITION));
     vote(4, YES);
     rig.pass(6000);
     List<Shard.Prepare> prepares = rig.sent(Shard.Prepare.class);
@@ -200,7 +204,7 @@ class CoordinatorTest {
       wide.ask(new Command.Run(List.of(new Op.Add(Bytes.of("key " + count), 1))));
     }
     int begun = wide.sent(Shard.Prepare.class).size();
-    assertThat(wide.answers).containsOnly(new Answer.TryAgain());
+    assertThat(wide.answers).containsOnly(new CommandResult.TryAgain());
     assertThat(begun).isBetween(1, 8_192);
     assertThat(offered - begun - wide.answers.size()).as("requests that wait").isEqualTo(65_536);
   }
@@ -229,7 +233,7 @@ class CoordinatorTest {
     for (int count = 0; count < 65_536; count++) {
       rig.ask(TRANSFER);
     }
-    assertThat(rig.answers).containsOnly(new Answer.TryAgain());
+    assertThat(rig.answers).containsOnly(new CommandResult.TryAgain());
   }
 
   @Test
@@ -270,23 +274,24 @@ class CoordinatorTest {
   void aReadThatIsTooLargeOnlyInSumIsDeclined() {
     var ops = new ArrayList<Op>(Collections.nCopies(5, new Op.Get(ON_FIRST)));
     ops.addAll(Collections.nCopies(5, new Op.Get(ON_SECOND)));
-    Result large = new Result.Value(Optional.of(Bytes.wrap(new byte[Meaning.MAX_VALUE_BYTES])));
+    OpResult large =
+        new OpResult.Value(Optional.of(Bytes.wrap(new byte[OpEvaluator.MAX_VALUE_BYTES])));
     rig.ask(new Command.Run(ops));
     vote(0, new Vote.Yes(Collections.nCopies(5, large)));
     vote(1, new Vote.Yes(Collections.nCopies(5, large)));
-    assertThat(rig.answers).containsExactly(new Answer.Declined(8, Failure.TOO_LONG));
+    assertThat(rig.answers).containsExactly(new CommandResult.Declined(8, OpFailure.TOO_LONG));
   }
 
   /** Or a pipelined read that is small enough would be failed for the size of those behind it. */
   @Test
   void theReadThatPassesTheLimitIsBlamedWhicheverShardAnswersLast() {
-    Result large = new Result.Value(Optional.of(Bytes.wrap(new byte[1 << 20])));
+    OpResult large = new OpResult.Value(Optional.of(Bytes.wrap(new byte[1 << 20])));
     var ops = new ArrayList<Op>(List.of(new Op.Get(ON_FIRST)));
     ops.addAll(Collections.nCopies(8, new Op.Get(ON_SECOND)));
     rig.ask(new Command.Run(ops));
     vote(1, new Vote.Yes(Collections.nCopies(8, large)));
     vote(0, new Vote.Yes(List.of(large)));
-    assertThat(rig.answers).containsExactly(new Answer.Declined(8, Failure.TOO_LONG));
+    assertThat(rig.answers).containsExactly(new CommandResult.Declined(8, OpFailure.TOO_LONG));
   }
 
   @Test
@@ -297,7 +302,7 @@ class CoordinatorTest {
       rig.tell(new Shard.Keys(scan.attempt(), List.of(), scan.cursor() + 1));
     }
     assertThat(rig.sent(Shard.Scan.class).getLast().limit()).isEqualTo(Rig.SETTINGS.pageKeys());
-    assertThat(rig.answers).containsExactly(new Answer.Keys(32, List.of()));
+    assertThat(rig.answers).containsExactly(new CommandResult.Keys(32, List.of()));
   }
 
   @Test
@@ -305,22 +310,22 @@ class CoordinatorTest {
     List<Bytes> keys =
         IntStream.range(0, 20)
             .mapToObj(number -> Bytes.of("{a}" + number))
-            .sorted(Comparator.comparingLong(Cursors::of))
+            .sorted(Comparator.comparingLong(ScanCursors::of))
             .toList();
     rig.ask(new Command.Scan(0, 10));
-    answerScan(List.of(), Cursors.startOf(8192));
-    answerScan(keys, Cursors.END);
+    answerScan(List.of(), ScanCursors.startOf(8192));
+    answerScan(keys, ScanCursors.END);
     assertThat(rig.answers)
-        .containsExactly(new Answer.Keys(Cursors.of(keys.get(10)), keys.subList(0, 10)));
+        .containsExactly(new CommandResult.Keys(ScanCursors.of(keys.get(10)), keys.subList(0, 10)));
   }
 
   @Test
   void aScanDoesNotStopAmongTheKeysOfOneCursor() {
     List<Bytes> twins = List.of(Bytes.of("{t}14995"), Bytes.of("{t}52733"));
-    long cursor = Cursors.of(twins.getFirst());
+    long cursor = ScanCursors.of(twins.getFirst());
     rig.ask(new Command.Scan(cursor, 1));
     answerScan(twins, cursor + 1);
-    assertThat(rig.answers).containsExactly(new Answer.Keys(cursor + 1, twins));
+    assertThat(rig.answers).containsExactly(new CommandResult.Keys(cursor + 1, twins));
   }
 
   @Test
@@ -350,25 +355,26 @@ class CoordinatorTest {
     var child = new ShardMap.Owner(2, List.of(6, 7, 8), 1);
     rig.tell(new Shard.Rerouted(new ShardMap.Range(4096, 8191, child, 1)));
     rig.ask(new Command.CountKeys());
-    answerCount(new Span(0, 4095));
+    answerCount(new SlotRange(0, 4095));
     rig.tell(topology);
     assertThat(rig.nodesSent(Shard.Count.class)).containsExactly(0, 6, 0);
-    answerCount(new Span(0, 8191));
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    answerCount(new SlotRange(0, 8191));
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
   @Test
   void fingerprintsTellWhereAKeyEndsAndItsValueBegins() {
-    assertThat(Fingerprint.of(List.of(new Op.Set(Bytes.of("ab"), Bytes.of("c")))))
-        .isNotEqualTo(Fingerprint.of(List.of(new Op.Set(Bytes.of("b"), Bytes.of("ca")))))
-        .isNotEqualTo(Fingerprint.of(List.of(new Op.Append(Bytes.of("ab"), Bytes.of("c")))));
+    assertThat(TransactionFingerprint.of(List.of(new Op.Set(Bytes.of("ab"), Bytes.of("c")))))
+        .isNotEqualTo(TransactionFingerprint.of(List.of(new Op.Set(Bytes.of("b"), Bytes.of("ca")))))
+        .isNotEqualTo(
+            TransactionFingerprint.of(List.of(new Op.Append(Bytes.of("ab"), Bytes.of("c")))));
   }
 
   /** They are stored, so they must never change. The digest was made by another program. */
   @Test
   void aFingerprintIsTheStartOfTheDigestOfAFixedLayout() {
     Bytes print =
-        Fingerprint.of(
+        TransactionFingerprint.of(
             List.of(new Op.Add(Bytes.of("a"), -1, 2), new Op.Set(Bytes.of("b"), Bytes.of("cd"))));
     assertThat(HexFormat.of().formatHex(print.unwrap()))
         .isEqualTo("bccc23e15685def66d800a90bd186966");
@@ -379,7 +385,7 @@ class CoordinatorTest {
     long limit = Rig.SETTINGS.retention().toMillis();
     rig.ask(once(limit + 1));
     assertThat(answerExpire(new Vote.Yes(List.of())).untilMillis()).isZero();
-    assertThat(rig.answers).containsExactly(new Answer.TooFar(limit));
+    assertThat(rig.answers).containsExactly(new CommandResult.TooFar(limit));
     assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
 
     rig.ask(once(limit + 1));
@@ -397,20 +403,24 @@ class CoordinatorTest {
     rig.ask(resend);
     answerExpire(
         new Vote.Known(
-            new Outcome(Fingerprint.of(resend.ops()), resend.untilMillis(), Outcome.COMMITTED)));
+            new RecordedOutcome(
+                TransactionFingerprint.of(resend.ops()),
+                resend.untilMillis(),
+                RecordedOutcome.COMMITTED)));
     assertThat(rig.answers).containsExactly(COMMITTED);
   }
 
   @Test
   void aTransactionThatHasWaitedForTooLongBeginsNoAttempt() {
     rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(0));
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     assertThat(rig.sent).isEmpty();
 
     rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
     rig.pass(5);
     refuseClaim();
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain(), new Answer.TryAgain());
+    assertThat(rig.answers)
+        .containsExactly(new CommandResult.TryAgain(), new CommandResult.TryAgain());
     assertThat(rig.sent).hasSize(1);
   }
 
@@ -436,23 +446,25 @@ class CoordinatorTest {
         }
       }
     }
-    assertThat(rig.sent(Shard.Dated.class)).hasSize(1);
+    assertThat(rig.sent(Shard.PrepareInGeneration.class)).hasSize(1);
     assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
     refuseClaim();
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
   @Test
   void aClaimNamesTheGenerationThatItsOwnShardLastToldOf() {
     rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(1_000));
-    rig.tell(new Shard.Aged(0, 9));
-    rig.tell(new Shard.Aged(0, 7));
-    rig.tell(new Shard.Aged(1, 8));
+    rig.tell(new Shard.GenerationHint(0, 9));
+    rig.tell(new Shard.GenerationHint(0, 7));
+    rig.tell(new Shard.GenerationHint(1, 8));
     refuseClaim();
     Shard.Read lookup = rig.sent(Shard.Read.class).getLast();
     rig.tell(new Shard.Voted(lookup.attempt(), lookup.part().slot(), new Vote.Yes(List.of())));
-    assertThat(rig.sent(Shard.Dated.class)).map(Shard.Dated::generation).containsExactly(0L, 7L);
+    assertThat(rig.sent(Shard.PrepareInGeneration.class))
+        .map(Shard.PrepareInGeneration::generation)
+        .containsExactly(0L, 7L);
   }
 
   /** As when a clock that was ahead is corrected just as its machine wakes. */
@@ -462,19 +474,19 @@ class CoordinatorTest {
     rig.pass(5);
     rig.stepClock(-5);
     refuseClaim();
-    assertThat(rig.answers).containsExactly(new Answer.TryAgain());
+    assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
   private void answerScan(List<Bytes> keys, long next) {
     rig.tell(new Shard.Keys(rig.sent(Shard.Scan.class).getLast().attempt(), keys, next));
   }
 
-  private void answerCount(Span slots) {
+  private void answerCount(SlotRange slots) {
     rig.tell(new Shard.Counted(rig.sent(Shard.Count.class).getLast().attempt(), slots, 1));
   }
 
   private void refuseClaim() {
-    Shard.Prepare prepare = rig.sent(Shard.Dated.class).getLast().prepare();
+    Shard.Prepare prepare = rig.sent(Shard.PrepareInGeneration.class).getLast().prepare();
     rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
   }
 

@@ -2,14 +2,14 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayList;
@@ -187,7 +187,7 @@ final class Crowd {
     } else if (request instanceof Shard.Prepare prepare) {
       lockFreeAt[shard] = Math.max(lockFreeAt[shard], (double) nowMillis) + lockMillis[shard];
       double doneMillis = Math.max(work(shard, workMillis[shard]), lockFreeAt[shard]);
-      var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), Result.DONE));
+      var yes = new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), OpResult.DONE));
       reply(
           rig,
           doneMillis + syncMillis,
@@ -195,9 +195,12 @@ final class Crowd {
     }
   }
 
-  private void replyKnown(Rig rig, int shard, Attempt attempt, Part part) {
-    var known = new Vote.Known(part.claim().orElseThrow().outcome());
-    reply(rig, work(shard, workMillis[shard]), new Shard.Voted(attempt, part.slot(), known));
+  private void replyKnown(Rig rig, int shard, AttemptId attemptId, Subtransaction subtransaction) {
+    var known = new Vote.Known(subtransaction.claim().orElseThrow().outcome());
+    reply(
+        rig,
+        work(shard, workMillis[shard]),
+        new Shard.Voted(attemptId, subtransaction.slot(), known));
   }
 
   private double work(int shard, double millis) {
@@ -214,7 +217,7 @@ final class Crowd {
     Asked request = asked.remove(reply.tag());
     Stream stream = request.stream();
     stream.open--;
-    boolean served = reply.answer() instanceof Answer.Committed;
+    boolean served = reply.answer() instanceof CommandResult.Committed;
     (served ? stream.served : stream.refused).add(nowMillis - request.atMillis());
   }
 }

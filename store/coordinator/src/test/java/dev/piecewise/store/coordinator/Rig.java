@@ -5,8 +5,8 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.time.Duration;
@@ -20,10 +20,10 @@ import java.util.function.BiPredicate;
 final class Rig implements Context {
   record Sent(Ref<?> to, Object message) {}
 
-  static final Settings SETTINGS = Settings.production();
+  static final CoordinatorSettings SETTINGS = CoordinatorSettings.production();
 
   final Coordinator coordinator;
-  final List<Answer> answers = new ArrayList<>();
+  final List<CommandResult> answers = new ArrayList<>();
   final List<Store.Reply> replies = new ArrayList<>();
   final List<Sent> sent = new ArrayList<>();
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.Collections;
@@ -41,12 +41,12 @@ class SharedMemoryTest {
         rig.pass(50);
       }
     }
-    assertThat(answers()).hasSize(40 - 6).containsOnly(new Answer.TryAgain());
+    assertThat(answers()).hasSize(40 - 6).containsOnly(new CommandResult.TryAgain());
 
     Rig first = rigs.getFirst();
     first.ask(new Command.Run(List.of(new Op.Add(ON_SECOND, 1))));
-    vote(first, first.sent(Shard.Prepare.class).getLast(), List.of(new Result.Count(1)));
-    assertThat(first.answers.getLast()).isInstanceOf(Answer.Committed.class);
+    vote(first, first.sent(Shard.Prepare.class).getLast(), List.of(new OpResult.Count(1)));
+    assertThat(first.answers.getLast()).isInstanceOf(CommandResult.Committed.class);
     allEndAndHoldNothing(41);
   }
 
@@ -62,10 +62,10 @@ class SharedMemoryTest {
                 .filter(prepare -> prepare.part().ops().size() > 1)
                 .toList()
                 .getLast();
-        vote(rig, wide, Collections.nCopies(7, new Result.Value(Optional.of(LARGE))));
+        vote(rig, wide, Collections.nCopies(7, new OpResult.Value(Optional.of(LARGE))));
       }
     }
-    assertThat(answers()).hasSize(8 - 6).containsOnly(new Answer.TryAgain());
+    assertThat(answers()).hasSize(8 - 6).containsOnly(new CommandResult.TryAgain());
     allEndAndHoldNothing(8);
   }
 
@@ -82,7 +82,7 @@ class SharedMemoryTest {
     int begun = rig.coordinator.openRequests();
 
     rig.tell(new Store.Departure(gone));
-    assertThat(rig.answers).hasSize(200 - begun).containsOnly(new Answer.TryAgain());
+    assertThat(rig.answers).hasSize(200 - begun).containsOnly(new CommandResult.TryAgain());
     assertThat(rig.replies).noneMatch(reply -> reply.tag() == 0);
     assertThat(rig.coordinator.openRequests()).isEqualTo(begun).isPositive();
     allEndAndHoldNothing(201);
@@ -99,11 +99,11 @@ class SharedMemoryTest {
     return rigs.stream().mapToLong(rig -> rig.held.getOrDefault(pool, 0L)).sum();
   }
 
-  private List<Answer> answers() {
+  private List<CommandResult> answers() {
     return rigs.stream().flatMap(rig -> rig.answers.stream()).toList();
   }
 
-  private static void vote(Rig rig, Shard.Prepare prepare, List<Result> found) {
+  private static void vote(Rig rig, Shard.Prepare prepare, List<OpResult> found) {
     rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), new Vote.Yes(found)));
   }
 }

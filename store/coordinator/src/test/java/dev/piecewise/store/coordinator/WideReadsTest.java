@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.Collections;
@@ -30,13 +30,13 @@ class WideReadsTest {
     ask(REQUESTS, reads(32));
     rig.ask(new Command.Run(List.of(new Op.Add(Bytes.of("other"), 1))));
     serveForTenths(39);
-    assertThat(rig.answers).doesNotContain(new Answer.TryAgain());
+    assertThat(rig.answers).doesNotContain(new CommandResult.TryAgain());
 
     // Those that have begun take two seconds more. All of them would take thirty.
     serveForTenths(31);
-    assertThat(rig.answers).hasSize(REQUESTS + 1).contains(new Answer.TryAgain());
+    assertThat(rig.answers).hasSize(REQUESTS + 1).contains(new CommandResult.TryAgain());
     assertThat(rig.replies)
-        .anyMatch(reply -> reply.tag() == 0 && reply.answer() instanceof Answer.Committed);
+        .anyMatch(reply -> reply.tag() == 0 && reply.answer() instanceof CommandResult.Committed);
   }
 
   @Test
@@ -70,7 +70,7 @@ class WideReadsTest {
 
   private void allAreServed() {
     serveForTenths(2 * REQUESTS);
-    assertThat(rig.answers).hasSize(REQUESTS).allMatch(Answer.Committed.class::isInstance);
+    assertThat(rig.answers).hasSize(REQUESTS).allMatch(CommandResult.Committed.class::isInstance);
   }
 
   private void serveForTenths(int tenths) {
@@ -92,8 +92,8 @@ class WideReadsTest {
     }
   }
 
-  private void vote(Attempt attempt, Part part) {
-    List<Result> results = Collections.nCopies(part.ops().size(), Result.DONE);
-    rig.tell(new Shard.Voted(attempt, part.slot(), new Vote.Yes(results)));
+  private void vote(AttemptId attemptId, Subtransaction subtransaction) {
+    List<OpResult> results = Collections.nCopies(subtransaction.ops().size(), OpResult.DONE);
+    rig.tell(new Shard.Voted(attemptId, subtransaction.slot(), new Vote.Yes(results)));
   }
 }

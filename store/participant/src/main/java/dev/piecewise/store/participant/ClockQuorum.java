@@ -1,7 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
@@ -18,22 +18,22 @@ import java.util.TreeMap;
  * even the leader's own. The clocks are polled only on demand, so an idle shard sends nothing.
  */
 final class ClockQuorum {
-  private final Estate estate;
+  private final SlotOwnership slotOwnership;
   private final int mostWaiting;
 
   /** By node, the answers that have come since the last poll. */
   private final Map<Integer, Long> readings = new TreeMap<>();
 
   /** The requests on whose deadlines no majority of the readings agrees yet. */
-  private final SequencedMap<Attempt, Shard.Expire> waiting = new LinkedHashMap<>();
+  private final SequencedMap<AttemptId, Shard.Expire> waiting = new LinkedHashMap<>();
 
   private List<Integer> polled = List.of();
 
   /** The time that a majority of the clocks had reached, when a majority last answered. */
   private long reachedMillis = Long.MIN_VALUE;
 
-  ClockQuorum(Estate estate, int mostWaiting) {
-    this.estate = estate;
+  ClockQuorum(SlotOwnership slotOwnership, int mostWaiting) {
+    this.slotOwnership = slotOwnership;
     this.mostWaiting = mostWaiting;
   }
 
@@ -50,7 +50,7 @@ final class ClockQuorum {
    * Drops the earlier readings, so that clocks which were wrong at different times never add up.
    */
   void poll(Context context) {
-    ShardMap.Owner shard = estate.map().ownerOf(estate.slots().first());
+    ShardMap.Owner shard = slotOwnership.map().ownerOf(slotOwnership.slots().first());
     polled = shard.nodes();
     readings.clear();
     for (int node : polled) {

@@ -1,44 +1,49 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Judge;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.List;
 import java.util.Optional;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
 final class Keyspace {
-  private final Workspace workspace;
-  private final Outbox outbox;
-  private final Bookmark bookmark;
-  private Judge judge;
-  private Stored.LastLoss lastLoss = new Stored.LastLoss(0, 0);
+  private final RowCache rowCache;
+  private final WritePipeline writePipeline;
+  private final SplitCheckpoint splitCheckpoint;
+  private VoteEvaluator voteEvaluator;
+  private ShardRow.LastLoss lastLoss = new ShardRow.LastLoss(0, 0);
   private long keys;
 
   /** Null unless a split is counting the keys that it copies. */
-  private Copy copy;
+  private SplitCopy splitCopy;
 
-  Keyspace(Workspace workspace, Outbox outbox, Bookmark bookmark, int generationsKept) {
-    this.workspace = workspace;
-    this.outbox = outbox;
-    this.bookmark = bookmark;
-    judge = Judge.first(generationsKept);
+  Keyspace(
+      RowCache rowCache,
+      WritePipeline writePipeline,
+      SplitCheckpoint splitCheckpoint,
+      int generationsKept) {
+    this.rowCache = rowCache;
+    this.writePipeline = writePipeline;
+    this.splitCheckpoint = splitCheckpoint;
+    voteEvaluator = VoteEvaluator.first(generationsKept);
   }
 
-  void recover(Stored.Generation generation) {
-    judge =
-        new Judge(generation.number(), judge.generationsKept(), generation.expiredBelowMillis());
+  void recover(ShardRow.Generation generation) {
+    voteEvaluator =
+        new VoteEvaluator(
+            generation.number(), voteEvaluator.generationsKept(), generation.expiredBelowMillis());
   }
 
-  void recover(Stored.Census census) {
-    keys = census.keys();
+  void recover(ShardRow.KeyCount keyCount) {
+    keys = keyCount.keys();
   }
 
-  void recover(Stored.LastLoss loss) {
+  void recover(ShardRow.LastLoss loss) {
     lastLoss = loss;
   }
 
@@ -51,90 +56,95 @@ final class Keyspace {
 
   /** It always writes, since a parcel may have replaced a child's row. */
   void noteLoss(long name, long forcedAt) {
-    lastLoss = new Stored.LastLoss(name, forcedAt);
-    outbox.put(RowKeys.LAST_LOSS, lastLoss);
+    lastLoss = new ShardRow.LastLoss(name, forcedAt);
+    writePipeline.put(RowKeys.LAST_LOSS, lastLoss);
   }
 
-  Judge judge() {
-    return judge;
+  VoteEvaluator judge() {
+    return voteEvaluator;
   }
 
   long keys() {
     return keys;
   }
 
-  void reportTo(Copy counting) {
-    copy = counting;
+  void reportTo(SplitCopy counting) {
+    splitCopy = counting;
   }
 
   /** Lets go of the keys that a child has counted as its own. */
   void part(long keysGiven) {
-    copy = null;
+    splitCopy = null;
     keys -= keysGiven;
-    outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
+    writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
   }
 
-  Vote vote(Part part) {
+  Vote vote(Subtransaction subtransaction) {
     return new VersionMask(lastLoss.name())
-        .vote(part, it -> judge.vote(it, workspace::cell, workspace::outcome));
+        .vote(subtransaction, it -> voteEvaluator.vote(it, rowCache::cell, rowCache::outcome));
   }
 
   /** Makes the writes of a part on which {@code voter} said yes. */
-  void commit(Part part, Judge voter, Optional<Ticket> acrossShards) {
+  void commit(
+      Subtransaction subtransaction, VoteEvaluator voter, Optional<PendingRequest> acrossShards) {
     long keysBefore = keys;
-    voter.writes(part, workspace::cell).forEach(this::write);
+    voter.writes(subtransaction, rowCache::cell).forEach(this::write);
     if (keys != keysBefore) {
-      outbox.put(RowKeys.CENSUS, new Stored.Census(keys));
+      writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
     }
-    if (part.claim().isPresent()) {
+    if (subtransaction.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
-      Part.Claim claim = part.claim().get();
-      Bytes row = RowKeys.id(claim.id());
-      Optional<Attempt> origin = acrossShards.map(ticket -> ticket.attempt);
-      List<Integer> slots = acrossShards.map(ticket -> ticket.slots).orElse(List.of());
-      if (workspace.get(row) instanceof Stored.Recorded renewed) {
+      Subtransaction.IdClaim idClaim = subtransaction.claim().get();
+      Bytes row = RowKeys.id(idClaim.id());
+      Optional<AttemptId> origin = acrossShards.map(pendingRequest -> pendingRequest.attemptId);
+      List<Integer> slots =
+          acrossShards.map(pendingRequest -> pendingRequest.slots).orElse(List.of());
+      if (rowCache.get(row) instanceof ShardRow.OutcomeRecord renewed) {
         origin = renewed.attempt();
         slots = renewed.slots();
       }
-      workspace.put(row, new Stored.Recorded(claim.outcome(), judge.generation(), origin, slots));
+      rowCache.put(
+          row,
+          new ShardRow.OutcomeRecord(idClaim.outcome(), voteEvaluator.generation(), origin, slots));
     }
   }
 
   void growOlder() {
-    change(judge.older());
+    change(voteEvaluator.older());
   }
 
-  void forgetId(Bytes row, Outcome outcome) {
-    workspace.delete(row);
-    expire(outcome.untilMillis());
+  void forgetId(Bytes row, RecordedOutcome recordedOutcome) {
+    rowCache.delete(row);
+    expire(recordedOutcome.untilMillis());
   }
 
   /** Refuses every new id with a deadline up to this one, for good. */
   void expire(long untilMillis) {
-    change(judge.expiring(untilMillis));
+    change(voteEvaluator.expiring(untilMillis));
   }
 
-  private void write(Bytes key, Cell cell) {
+  private void write(Bytes key, VersionedValue versionedValue) {
     Bytes row = RowKeys.data(key);
-    int delta = (cell.isPresent() ? 1 : 0) - (workspace.cellIn(row).isPresent() ? 1 : 0);
+    int delta = (versionedValue.isPresent() ? 1 : 0) - (rowCache.cellIn(row).isPresent() ? 1 : 0);
     keys += delta;
-    if (copy != null && delta != 0) {
-      copy.expect(outbox.nextWrite(), row, delta);
+    if (splitCopy != null && delta != 0) {
+      splitCopy.expect(writePipeline.nextWrite(), row, delta);
     }
-    workspace.put(row, new Stored.Data(cell));
+    rowCache.put(row, new ShardRow.Data(versionedValue));
     if (delta != 0) {
-      bookmark.count(row, delta);
+      splitCheckpoint.count(row, delta);
     }
-    if (!cell.isPresent()) {
-      outbox.put(RowKeys.deletion(key), new Stored.Deletion(judge.generation()));
+    if (!versionedValue.isPresent()) {
+      writePipeline.put(RowKeys.deletion(key), new ShardRow.Tombstone(voteEvaluator.generation()));
     }
   }
 
-  private void change(Judge next) {
-    if (!next.equals(judge)) {
-      judge = next;
-      outbox.put(
-          RowKeys.GENERATION, new Stored.Generation(next.generation(), next.expiredBelowMillis()));
+  private void change(VoteEvaluator next) {
+    if (!next.equals(voteEvaluator)) {
+      voteEvaluator = next;
+      writePipeline.put(
+          RowKeys.GENERATION,
+          new ShardRow.Generation(next.generation(), next.expiredBelowMillis()));
     }
   }
 }

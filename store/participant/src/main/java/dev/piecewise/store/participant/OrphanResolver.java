@@ -2,7 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Reconciliation.Orphan;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -35,7 +35,7 @@ public final class OrphanResolver {
 
   /** How an attempt was decided, with the shards that still held it and their keys. */
   public record Decision(
-      Attempt attempt, Optional<Bytes> id, List<Bytes> keys, List<Integer> shards, Basis basis) {
+      AttemptId attempt, Optional<Bytes> id, List<Bytes> keys, List<Integer> shards, Basis basis) {
     public boolean commits() {
       return basis == Basis.OUTCOME_RECORD;
     }
@@ -55,10 +55,10 @@ public final class OrphanResolver {
     boolean decided;
   }
 
-  private final SortedMap<Attempt, Case> cases = new TreeMap<>();
+  private final SortedMap<AttemptId, Case> cases = new TreeMap<>();
 
   /** The attempts that the last round found, until their decisions are sent. */
-  private final SortedSet<Attempt> open = new TreeSet<>();
+  private final SortedSet<AttemptId> open = new TreeSet<>();
 
   List<Decision> decisions() {
     return cases.keySet().stream().filter(it -> cases.get(it).decided).map(this::decision).toList();
@@ -91,10 +91,10 @@ public final class OrphanResolver {
       search(topology, context);
       return;
     }
-    for (Attempt attempt : open) {
-      cases.get(attempt).decided = true;
-      Decision decision = decision(attempt);
-      var order = new Reconciliation.ForceDecision(attempt, decision.commits());
+    for (AttemptId attemptId : open) {
+      cases.get(attemptId).decided = true;
+      Decision decision = decision(attemptId);
+      var order = new Reconciliation.ForceDecision(attemptId, decision.commits());
       for (int shard : decision.shards()) {
         topology.rangesOf(shard).forEach(range -> Reconciler.send(range.owner(), order, context));
       }
@@ -123,21 +123,21 @@ public final class OrphanResolver {
   private void search(ShardMap topology, Context context) {
     nextToSearch()
         .ifPresent(
-            attempt -> {
-              int slot = cases.get(attempt).unsearched.first();
+            attemptId -> {
+              int slot = cases.get(attemptId).unsearched.first();
               var self = context.self(Reconciliation.RECONCILER);
-              var order = new Reconciliation.FindOutcome(attempt, slot, self);
+              var order = new Reconciliation.FindOutcome(attemptId, slot, self);
               Reconciler.send(topology.ownerOf(slot), order, context);
             });
   }
 
-  private Optional<Attempt> nextToSearch() {
+  private Optional<AttemptId> nextToSearch() {
     return open.stream().filter(it -> !cases.get(it).unsearched.isEmpty()).findFirst();
   }
 
-  private Decision decision(Attempt attempt) {
-    Case found = cases.get(attempt);
+  private Decision decision(AttemptId attemptId) {
+    Case found = cases.get(attemptId);
     return new Decision(
-        attempt, found.id, List.copyOf(found.keys), List.copyOf(found.holders), found.basis);
+        attemptId, found.id, List.copyOf(found.keys), List.copyOf(found.holders), found.basis);
   }
 }

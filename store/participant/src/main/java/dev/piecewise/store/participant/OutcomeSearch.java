@@ -13,19 +13,19 @@ import java.util.Optional;
  * than votes, so this is often the only proof left that an attempt committed.
  */
 final class OutcomeSearch {
-  private final Desk desk;
+  private final LeaderState leaderState;
   private final int pageRows;
 
   /** Null unless the table is being asked. Other requests are dropped meanwhile, and resent. */
   private Reconciliation.FindOutcome request;
 
-  OutcomeSearch(Desk desk, int pageRows) {
-    this.desk = desk;
+  OutcomeSearch(LeaderState leaderState, int pageRows) {
+    this.leaderState = leaderState;
     this.pageRows = pageRows;
   }
 
   void begin(Reconciliation.FindOutcome order, Context context) {
-    if (request == null && desk.estate.owns(order.slot())) {
+    if (request == null && leaderState.slotOwnership.owns(order.slot())) {
       request = order;
       scanFrom(RowKeys.idsIn(order.slot()).from(), context);
     }
@@ -34,7 +34,7 @@ final class OutcomeSearch {
   void scanned(List<Disk.Row> page, Context context) {
     Optional<Bytes> id =
         page.stream()
-            .filter(row -> ((Stored.Recorded) row.value()).isFrom(request.attempt()))
+            .filter(row -> ((ShardRow.OutcomeRecord) row.value()).isFrom(request.attempt()))
             .map(row -> RowKeys.keyIn(row.key()))
             .findFirst();
     if (id.isEmpty() && page.size() == pageRows) {
@@ -42,17 +42,17 @@ final class OutcomeSearch {
       return;
     }
     // A split may have taken the rows away during the scan.
-    if (desk.estate.owns(request.slot())) {
+    if (leaderState.slotOwnership.owns(request.slot())) {
       var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id);
-      desk.outbox.sendOnceConfirmed(request.reconciler(), evidence);
+      leaderState.writePipeline.sendOnceConfirmed(request.reconciler(), evidence);
     }
     request = null;
   }
 
   private void scanFrom(Bytes row, Context context) {
     Bytes end = RowKeys.idsIn(request.slot()).to();
-    desk.outbox.sendOnceDurable(
+    leaderState.writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(desk.reign, Question.OUTCOMES.id(), row, end, pageRows));
+        new Table.Scan(leaderState.reign, ReadPurpose.OUTCOMES.id(), row, end, pageRows));
   }
 }

@@ -8,13 +8,13 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.contracts.shard.Vouching;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
@@ -29,28 +29,28 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * One replica of a shard. While its table leads it runs a {@link Reign}; otherwise it only tells
- * clients where to go. It has no disk of its own.
+ * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
+ * tells clients where to go. It has no disk of its own.
  */
 public final class Participant implements Machine<Object> {
   /** What a participant serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
       List.of(
           Shard.REPLICA,
-          Fellow.SHARD,
+          PeerShard.SHARD,
           Resharding.SHARD,
           Reconciliation.SHARD,
-          Handover.PEER,
+          SplitTransfer.PEER,
           ClockPoll.REPLICA,
-          Relay.REPLICA,
-          Vouching.SHARD,
+          FollowerRelay.REPLICA,
+          RecoveryPointCheck.SHARD,
           Table.CLIENT);
 
   /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
   public static final String MEMORY = "shards";
 
   /** The types that a participant puts in its table. */
-  public static final List<Class<?>> STORED = List.of(Stored.class);
+  public static final List<Class<?>> STORED = List.of(ShardRow.class);
 
   /**
    * For operators.
@@ -65,8 +65,8 @@ public final class Participant implements Machine<Object> {
   public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting) {}
 
   private final int shard;
-  private final Optional<Span> foundedWith;
-  private final Settings settings;
+  private final Optional<SlotRange> foundedWith;
+  private final ParticipantSettings participantSettings;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -80,22 +80,23 @@ public final class Participant implements Machine<Object> {
   private int leader = Shard.NO_LEADER;
 
   /** Null while following. */
-  private Reign reign;
+  private ShardLeader shardLeader;
 
   /** Takes the map with which the cluster was founded, never a later one. */
-  public Participant(ShardMap founding, int shard, Settings settings) {
+  public Participant(ShardMap founding, int shard, ParticipantSettings participantSettings) {
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
-    this.settings = settings;
+    this.participantSettings = participantSettings;
   }
 
   /** The rows of a table whose shard starts out with these keys. An empty table has none. */
-  public static SortedMap<Bytes, Stored> rowsOf(Map<Bytes, Cell> cells) {
-    var rows = new TreeMap<Bytes, Stored>();
-    cells.forEach((key, cell) -> rows.put(RowKeys.data(key), new Stored.Data(cell)));
-    long keys = cells.values().stream().filter(Cell::isPresent).count();
-    rows.put(RowKeys.CENSUS, new Stored.Census(keys));
+  public static SortedMap<Bytes, ShardRow> rowsOf(Map<Bytes, VersionedValue> cells) {
+    var rows = new TreeMap<Bytes, ShardRow>();
+    cells.forEach(
+        (key, versionedValue) -> rows.put(RowKeys.data(key), new ShardRow.Data(versionedValue)));
+    long keys = cells.values().stream().filter(VersionedValue::isPresent).count();
+    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
     return rows;
   }
 
@@ -107,22 +108,22 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return reign == null ? new Status(false, 0, 0, 0, 0) : reign.status();
+    return shardLeader == null ? new Status(false, 0, 0, 0, 0) : shardLeader.status();
   }
 
   /** The slots for which it answers requests now, if any. */
-  public Optional<Span> servedSlots() {
-    return reign == null ? Optional.empty() : reign.servedSlots();
+  public Optional<SlotRange> servedSlots() {
+    return shardLeader == null ? Optional.empty() : shardLeader.servedSlots();
   }
 
   /** Whether it leads a child that has no slots yet. */
   public boolean awaitsSlots() {
-    return reign != null && reign.awaitsSlots();
+    return shardLeader != null && shardLeader.awaitsSlots();
   }
 
   /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
   public boolean leads() {
-    return reign != null;
+    return shardLeader != null;
   }
 
   /** What it has been told of where the shards are. */
@@ -132,7 +133,7 @@ public final class Participant implements Machine<Object> {
 
   /** Whether it has no work in hand, and counts none. */
   public boolean isAtRest() {
-    return reign == null || reign.isAtRest();
+    return shardLeader == null || shardLeader.isAtRest();
   }
 
   @Override
@@ -145,64 +146,68 @@ public final class Participant implements Machine<Object> {
       context.send(asker, new ClockPoll.Reading(context.self().node(), context.clockMillis()));
       return;
     }
-    if (message instanceof Relay.Question question) {
+    if (message instanceof FollowerRelay.Question question) {
       context.mark("asked in a leader's place");
       question.put(context);
       return;
     }
-    if (message instanceof Vouching.Doubt(var ends, int node, long round)) {
-      List<Integer> against = reign == null ? List.of() : reign.doubt(ends);
-      context.send(context.self(Log.REPLICA), new Log.Canvass(ends, against, node, round));
+    if (message instanceof RecoveryPointCheck.Invalidate(var ends, int node, long round)) {
+      List<Integer> against = shardLeader == null ? List.of() : shardLeader.doubt(ends);
+      context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
     if (learnsFrom(message, context)) {
       return;
     }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
-    if (client.isPresent() && clients.size() < settings.limits().clientsAdvised()) {
+    if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
       clients.add(client.get());
     }
-    if (reign == null) {
+    if (shardLeader == null) {
       client.ifPresent(it -> advise(it, context));
       adviseFellow(message, context);
       passAnswerOn(message, context);
-    } else if (reign.isReadyFor(message)) {
+    } else if (shardLeader.isReadyFor(message)) {
       serve(message, context);
-    } else if (early.size() < settings.limits().requests()) {
+    } else if (early.size() < participantSettings.limits().requests()) {
       early.add(message);
     }
   }
 
   @Override
   public void remind(Object reminder, Context context) {
-    if (reminder instanceof Decisions.Suspected(int node)) {
-      reign.suspect(node, context);
+    if (reminder instanceof PreparedTransactions.Suspected(int node)) {
+      shardLeader.suspect(node, context);
     } else {
-      reign.remind((Reminder) reminder, context);
+      shardLeader.remind((LeaderTimer) reminder, context);
     }
   }
 
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
-      case Table.Lead(long number) -> {
+      case Table.BecameLeader(long number) -> {
         changeLeader(context.self().node(), context);
-        reign = new Reign(new Desk(shard, foundedWith, map, number, settings), settings);
-        reign.begin(context);
+        shardLeader =
+            new ShardLeader(
+                new LeaderState(shard, foundedWith, map, number, participantSettings),
+                participantSettings);
+        shardLeader.begin(context);
       }
-      case Table.Follow(int node) ->
+      case Table.BecameFollower(int node) ->
           changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
       case Table.Closing() -> {
         changeLeader(Shard.NO_LEADER, context);
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
-      case Table.Begins begins -> reign.begins(begins);
-      case Table.Torn _ -> reign.onTorn();
-      case Table.Written written -> reign.written(written.number(), context);
-      case Table.Confirmed confirmed -> reign.confirmed(confirmed.number(), context);
-      case Table.MembersChanged changed -> reign.membersChanged(changed.epoch(), context);
+      case Table.LeadershipStart leadershipStart -> shardLeader.begins(leadershipStart);
+      case Table.Torn _ -> shardLeader.onTorn();
+      case Table.Written written -> shardLeader.written(written.number(), context);
+      case Table.LeadershipConfirmed leadershipConfirmed ->
+          shardLeader.confirmed(leadershipConfirmed.number(), context);
+      case Table.MembersChanged changed -> shardLeader.membersChanged(changed.epoch(), context);
       case Table.Rows rows -> {
-        reign.found(Question.withId(rows.id()), rows.rows(), context);
+        shardLeader.found(ReadPurpose.withId(rows.id()), rows.rows(), context);
         serveEarly(context);
       }
     }
@@ -212,15 +217,15 @@ public final class Participant implements Machine<Object> {
   private boolean learnsFrom(Object message, Context context) {
     ShardMap known =
         switch (message) {
-          case Resharding.Chart(ShardMap news) -> map.with(news);
-          case Fellow.Rerouted(ShardMap.Range route) -> map.with(route);
-          case Fellow.Relocated(ShardMap.Owner owner) -> map.with(owner);
+          case Resharding.ShardMapUpdate(ShardMap news) -> map.with(news);
+          case PeerShard.Rerouted(ShardMap.Range route) -> map.with(route);
+          case PeerShard.Relocated(ShardMap.Owner owner) -> map.with(owner);
           default -> null;
         };
     if (known != null && !known.equals(map)) {
       map = known;
-      if (reign != null) {
-        reign.learn(map, context);
+      if (shardLeader != null) {
+        shardLeader.learn(map, context);
       }
     }
     return known != null;
@@ -229,7 +234,7 @@ public final class Participant implements Machine<Object> {
   private void serveEarly(Context context) {
     for (int left = early.size(); left > 0; left--) {
       Object message = early.removeFirst();
-      if (reign.isReadyFor(message)) {
+      if (shardLeader.isReadyFor(message)) {
         serve(message, context);
       } else {
         early.add(message);
@@ -239,25 +244,25 @@ public final class Participant implements Machine<Object> {
 
   private void serve(Object message, Context context) {
     switch (message) {
-      case Shard.Request request -> reign.take(request, context);
-      case Fellow.Message fromFellow -> reign.take(fromFellow, context);
-      case Resharding.Order order -> reign.take(order, context);
-      case Reconciliation.Order order -> reign.take(order, context);
-      case Handover.Message fromKin -> reign.take(fromKin, context);
-      case ClockPoll.Reading reading -> reign.take(reading, context);
-      case Vouching.Question question -> reign.take(question, context);
-      case Vouching.Vouched answer ->
-          reign.take(answer, context).forEach(it -> receive(it, context));
-      case Relay.Answer(var answer) -> reign.take(answer, context);
+      case Shard.Request request -> shardLeader.take(request, context);
+      case PeerShard.Message fromFellow -> shardLeader.take(fromFellow, context);
+      case Resharding.Order order -> shardLeader.take(order, context);
+      case Reconciliation.Order order -> shardLeader.take(order, context);
+      case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
+      case ClockPoll.Reading reading -> shardLeader.take(reading, context);
+      case RecoveryPointCheck.Question question -> shardLeader.take(question, context);
+      case RecoveryPointCheck.Verified answer ->
+          shardLeader.take(answer, context).forEach(it -> receive(it, context));
+      case FollowerRelay.Answer(var answer) -> shardLeader.take(answer, context);
       default -> throw new UnexpectedInput("a participant is sent only its own messages");
     }
   }
 
   /** Whatever was under way is dropped, so its clients are told to ask again. */
   private void changeLeader(int node, Context context) {
-    if (reign != null) {
-      reign.end(context);
-      reign = null;
+    if (shardLeader != null) {
+      shardLeader.end(context);
+      shardLeader = null;
       context.nowHolds(MEMORY, 0);
       early.clear();
     }
@@ -274,15 +279,21 @@ public final class Participant implements Machine<Object> {
   }
 
   private void adviseFellow(Object message, Context context) {
-    Object question = message instanceof Fellow.Appeal appeal ? appeal.resolve() : message;
-    if (question instanceof Fellow.Resolve resolve) {
-      relocation().ifPresent(owner -> context.send(resolve.asker(), new Fellow.Relocated(owner)));
+    Object question =
+        message instanceof PeerShard.QueryVoteWithSlots queryVoteWithSlots
+            ? queryVoteWithSlots.resolve()
+            : message;
+    if (question instanceof PeerShard.QueryVote queryVote) {
+      relocation()
+          .ifPresent(owner -> context.send(queryVote.asker(), new PeerShard.Relocated(owner)));
     }
   }
 
   private void passAnswerOn(Object message, Context context) {
-    if (message instanceof Fellow.Message it && Relay.isAnswer(it) && leader != Shard.NO_LEADER) {
-      context.send(Relay.at(leader, shard), new Relay.Answer(it));
+    if (message instanceof PeerShard.Message it
+        && FollowerRelay.isAnswer(it)
+        && leader != Shard.NO_LEADER) {
+      context.send(FollowerRelay.at(leader, shard), new FollowerRelay.Answer(it));
     }
   }
 
@@ -300,7 +311,8 @@ public final class Participant implements Machine<Object> {
     return Optional.ofNullable(
         switch (message) {
           case Shard.Prepare prepare -> prepare.client();
-          case Shard.Dated dated -> dated.prepare().client();
+          case Shard.PrepareInGeneration prepareInGeneration ->
+              prepareInGeneration.prepare().client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
           case Shard.Expire expire -> expire.lookup().client();

@@ -6,7 +6,7 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Reconciliation.Start;
 import dev.piecewise.store.contracts.shard.Reconciliation.State;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,7 +37,7 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
    *     of the split's copy it had kept
    */
   public record SlotRepair(
-      Span slots, int owner, Optional<Integer> staleHolder, boolean ownerHadLostThem) {}
+      SlotRange slots, int owner, Optional<Integer> staleHolder, boolean ownerHadLostThem) {}
 
   /** A split that a shard knows of, and the topology does not. The directory has to order it. */
   public record UnrecordedSplit(int shard, int at, int child) {}
@@ -170,7 +170,7 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
 
   /** A child whose table has survived takes no second copy. One that does lacks its own writes. */
   private void noteReplacedChild(State state) {
-    Span slots = rangeOf(state.shard()).slots();
+    SlotRange slots = rangeOf(state.shard()).slots();
     if (state.inheritedIn() > unrecordedEpochs.getOrDefault(slots.first(), Long.MAX_VALUE)) {
       note(new SlotRepair(slots, state.shard(), Optional.empty(), true));
     }
@@ -189,7 +189,7 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
    * shard's map counts too, or that shard would go on asking a child that no longer exists.
    */
   private Optional<Start> unrecordedIn(State state, Set<Start> heardOf) {
-    Span slots = rangeOf(state.shard()).slots();
+    SlotRange slots = rangeOf(state.shard()).slots();
     Comparator<Start> order =
         Comparator.comparing(Start::slot).thenComparing(Start::epoch).thenComparing(Start::shard);
     return Stream.of(state.splitPoints(), heardOf)

@@ -2,16 +2,16 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Cursors;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where each {@link Stored} value lives in the table. What belongs to a slot is keyed by the slot
+ * Where each {@link ShardRow} value lives in the table. What belongs to a slot is keyed by the slot
  * first, so a range of slots is a few ranges of rows.
  *
  * <pre>
@@ -44,7 +44,7 @@ public final class RowKeys {
   static final List<Bytes> SUMMARY =
       List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
 
-  /** What it reads after those, under {@link Settings.Upkeep}. */
+  /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
   static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS);
 
   /** The range of rows that expire with age: deletions, then ids. */
@@ -57,7 +57,7 @@ public final class RowKeys {
   /** The undecided attempts and the votes. */
   static final Range ATTEMPTS = new Range(Bytes.of("u"), Bytes.of("w"));
 
-  /** A {@link Bookmark}'s marks. They come after every row that is copied. */
+  /** A {@link SplitCheckpoint}'s marks. They come after every row that is copied. */
   static final Range MARKS = new Range(Bytes.of("x"), Bytes.of("y"));
 
   private static final byte BODY = 'c';
@@ -78,9 +78,9 @@ public final class RowKeys {
   private RowKeys() {}
 
   /** The rows that are in some slots, in order. */
-  static List<Range> ownedWith(Span slots) {
-    long from = Cursors.startOf(slots.first());
-    long to = Cursors.startOf(slots.last() + 1);
+  static List<Range> ownedWith(SlotRange slots) {
+    long from = ScanCursors.startOf(slots.first());
+    long to = ScanCursors.startOf(slots.last() + 1);
     return Stream.of(BODY, DATA, DELETION, ID)
         .map(kind -> new Range(placed(kind, from, Bytes.EMPTY), placed(kind, to, Bytes.EMPTY)))
         .toList();
@@ -90,7 +90,7 @@ public final class RowKeys {
    * All that a child needs with some slots, in order. It gets every vote and undecided attempt:
    * those of other slots do it no harm, and are soon gone.
    */
-  static List<Range> inheritedWith(Span slots) {
+  static List<Range> inheritedWith(SlotRange slots) {
     var ranges = new ArrayList<>(ownedWith(slots));
     ranges.add(new Range(Bytes.of("s"), Bytes.of("w")));
     return List.copyOf(ranges);
@@ -100,7 +100,7 @@ public final class RowKeys {
    * The same without the undecided attempts, for slots that were given up earlier. The rows that
    * those attempts were judged by may have been deleted.
    */
-  static List<Range> inheritedAgainWith(Span slots) {
+  static List<Range> inheritedAgainWith(SlotRange slots) {
     var ranges = new ArrayList<>(ownedWith(slots));
     ranges.add(new Range(Bytes.of("s"), UNDECIDED_FROM));
     ranges.add(new Range(UNDECIDED_TO, Bytes.of("w")));
@@ -139,7 +139,7 @@ public final class RowKeys {
   }
 
   static Bytes data(Bytes key) {
-    return placed(DATA, Cursors.of(key), key);
+    return placed(DATA, ScanCursors.of(key), key);
   }
 
   /** Just before the data with this cursor. */
@@ -155,17 +155,17 @@ public final class RowKeys {
   }
 
   static Bytes deletion(Bytes key) {
-    return placed(DELETION, Cursors.of(key), key);
+    return placed(DELETION, ScanCursors.of(key), key);
   }
 
   static Bytes id(Bytes id) {
-    return placed(ID, Cursors.of(id), id);
+    return placed(ID, ScanCursors.of(id), id);
   }
 
   static Range idsIn(int slot) {
     return new Range(
-        placed(ID, Cursors.startOf(slot), Bytes.EMPTY),
-        placed(ID, Cursors.startOf(slot + 1), Bytes.EMPTY));
+        placed(ID, ScanCursors.startOf(slot), Bytes.EMPTY),
+        placed(ID, ScanCursors.startOf(slot + 1), Bytes.EMPTY));
   }
 
   /** The client's key or id in a row of data, a deletion or an id. */
@@ -179,7 +179,7 @@ public final class RowKeys {
 
   static long cursorIn(Bytes row) {
     int hash = ByteBuffer.wrap(row.unwrap()).getInt(1 + Short.BYTES);
-    return Cursors.startOf(slotIn(row)) | Integer.toUnsignedLong(hash);
+    return ScanCursors.startOf(slotIn(row)) | Integer.toUnsignedLong(hash);
   }
 
   static int slotIn(Bytes row) {
@@ -198,13 +198,13 @@ public final class RowKeys {
     return ByteBuffer.wrap(row.unwrap()).getInt(1);
   }
 
-  public static Bytes vote(Attempt attempt) {
-    ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attempt.stamp());
-    return Bytes.wrap(row.putLong(attempt.origin()).putLong(attempt.number()).array());
+  public static Bytes vote(AttemptId attemptId) {
+    ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attemptId.stamp());
+    return Bytes.wrap(row.putLong(attemptId.origin()).putLong(attemptId.number()).array());
   }
 
-  public static Attempt attemptIn(Bytes voteRow) {
-    return new Attempt(
+  public static AttemptId attemptIn(Bytes voteRow) {
+    return new AttemptId(
         voteRow.longAt(1), voteRow.longAt(1 + Long.BYTES), voteRow.longAt(1 + 2 * Long.BYTES));
   }
 
@@ -219,7 +219,7 @@ public final class RowKeys {
 
   private static Bytes placed(byte kind, long cursor, Bytes key) {
     ByteBuffer row = ByteBuffer.allocate(PLACE_BYTES + key.length()).put(kind);
-    row.putShort((short) Cursors.slotOf(cursor)).putInt((int) cursor);
+    row.putShort((short) ScanCursors.slotOf(cursor)).putInt((int) cursor);
     return Bytes.wrap(row.put(key.unwrap()).array());
   }
 }

@@ -15,7 +15,7 @@ import java.util.Optional;
 final class SteppedTimer {
   private static final int STEPS_IN_REIGN = 4;
 
-  private final Reminder reminder;
+  private final LeaderTimer leaderTimer;
   private final Duration length;
   private final Duration jitter;
   private final Duration shortestStep;
@@ -26,11 +26,14 @@ final class SteppedTimer {
 
   /** Only a run that takes a single step is lengthened at random, by up to {@code jitter}. */
   SteppedTimer(
-      Reminder reminder, Duration length, Duration jitter, Optional<Settings.Upkeep> upkeep) {
-    this.reminder = reminder;
+      LeaderTimer leaderTimer,
+      Duration length,
+      Duration jitter,
+      Optional<ParticipantSettings.Upkeep> upkeep) {
+    this.leaderTimer = leaderTimer;
     this.length = length;
     this.jitter = jitter;
-    shortestStep = upkeep.map(Settings.Upkeep::step).orElse(length);
+    shortestStep = upkeep.map(ParticipantSettings.Upkeep::step).orElse(length);
   }
 
   /** The length may have been set lower since this was logged. */
@@ -44,7 +47,7 @@ final class SteppedTimer {
 
   void beginStep(Context context) {
     Duration step = step();
-    context.setTimer(reminder, step, step.equals(length) ? step.plus(jitter) : step);
+    context.setTimer(leaderTimer, step, step.equals(length) ? step.plus(jitter) : step);
   }
 
   /** Counts the step whose reminder has come. Returns whether it was the last of its run. */

@@ -1,8 +1,8 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
 import java.util.function.Function;
@@ -19,18 +19,22 @@ record VersionMask(long lastLoss) {
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
   /** What a judge that knows only true versions says to a client. */
-  Vote vote(Part part, Function<Part, Vote> judge) {
+  Vote vote(Subtransaction subtransaction, Function<Subtransaction, Vote> judge) {
     if (lastLoss == 0) {
-      return judge.apply(part);
+      return judge.apply(subtransaction);
     }
-    Vote vote = judge.apply(new Part(part.claim(), part.ops().stream().map(this::unmask).toList()));
+    Vote vote =
+        judge.apply(
+            new Subtransaction(
+                subtransaction.claim(), subtransaction.ops().stream().map(this::unmask).toList()));
     if (!(vote instanceof Vote.Yes yes)) {
       return vote;
     }
     var results = new ArrayList<>(yes.results());
     for (int index = 0; index < results.size(); index++) {
-      if (part.ops().get(index) instanceof Op.Version) {
-        results.set(index, new Result.Count(toggle(((Result.Count) results.get(index)).number())));
+      if (subtransaction.ops().get(index) instanceof Op.Version) {
+        results.set(
+            index, new OpResult.Count(toggle(((OpResult.Count) results.get(index)).number())));
       }
     }
     return new Vote.Yes(results);

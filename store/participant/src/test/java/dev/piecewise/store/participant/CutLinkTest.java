@@ -6,10 +6,10 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -23,8 +23,10 @@ import org.junit.jupiter.api.Test;
 /** Two shards on three nodes. Their leaders, on nodes 0 and 1, cannot reach each other. */
 class CutLinkTest {
   private static final Ref<Shard.Reply> COORDINATOR = Shard.CLIENT.at(9);
-  private static final List<Part> PARTS =
-      List.of(Part.of(new Op.Add(Bytes.of("b"), 1)), Part.of(new Op.Add(Bytes.of("a"), 1)));
+  private static final List<Subtransaction> PARTS =
+      List.of(
+          Subtransaction.of(new Op.Add(Bytes.of("b"), 1)),
+          Subtransaction.of(new Op.Add(Bytes.of("a"), 1)));
 
   private final Simulation simulation = new Simulation(Pace.STEADY);
   private final List<Participant> leaders = new ArrayList<>();
@@ -37,14 +39,15 @@ class CutLinkTest {
     for (int shard = 0; shard < 2; shard++) {
       for (int node = 0; node < 3; node++) {
         Ref<?> address = Shard.at(node, shard);
-        var replica = new Participant(map, shard, Settings.production(Duration.ofHours(1)));
+        var replica =
+            new Participant(map, shard, ParticipantSettings.production(Duration.ofHours(1)));
         simulation.add(replica, address, Participant.INTERFACES);
         if (node == shard) {
           leaders.add(replica);
           tables.add(new SteadyTable(Map.of()));
           simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
         } else {
-          replica.receive(new Table.Follow(shard), simulation.contextOf(address));
+          replica.receive(new Table.BecameFollower(shard), simulation.contextOf(address));
         }
       }
     }
@@ -69,10 +72,14 @@ class CutLinkTest {
 
   private void prepare(int shard) {
     Context coordinator = simulation.contextOf(COORDINATOR);
-    List<Integer> slots = PARTS.stream().map(Part::slot).toList();
+    List<Integer> slots = PARTS.stream().map(Subtransaction::slot).toList();
     coordinator.send(
         Shard.at(shard, shard),
         new Shard.Prepare(
-            new Attempt(0, 0, 0), new Age(0, 0), slots, PARTS.get(shard), COORDINATOR));
+            new AttemptId(0, 0, 0),
+            new TransactionAge(0, 0),
+            slots,
+            PARTS.get(shard),
+            COORDINATOR));
   }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
@@ -20,13 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Work that takes longer than any one leader lasts. The time is virtual. */
 class ElectionsTest {
   private static final Duration RETENTION = Duration.ofMinutes(10);
-  private static final Duration KEPT = RETENTION.plus(Settings.longestWait(RETENTION));
+  private static final Duration KEPT = RETENTION.plus(ParticipantSettings.longestWait(RETENTION));
   private static final Bytes ID = Bytes.of("b");
-  private static final Outcome OUTCOME =
-      new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED);
+  private static final RecordedOutcome OUTCOME =
+      new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
 
   private final SimulatedStore store =
-      new SimulatedStore(2, Map.of(), Settings.production(RETENTION));
+      new SimulatedStore(2, Map.of(), ParticipantSettings.production(RETENTION));
   private final SteadyTable table = store.tables.getFirst();
 
   /** Each id comes at another point of a generation. */
@@ -47,7 +47,7 @@ class ElectionsTest {
   @Test
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
     claim(ID);
-    var young = new Stored.Recorded(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of());
+    var young = new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of());
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);
@@ -59,7 +59,9 @@ class ElectionsTest {
   void votesAreSealedAndForgottenOnEveryShard() {
     electEvery(3_000);
     store.transact(
-        List.of(Part.of(new Op.Add(ID, 1)), Part.of(new Op.Add(Bytes.of("a"), 1))), _ -> {});
+        List.of(
+            Subtransaction.of(new Op.Add(ID, 1)), Subtransaction.of(new Op.Add(Bytes.of("a"), 1))),
+        _ -> {});
     store.simulation.runFor(Duration.ofSeconds(30));
     assertThat(store.tables).allMatch(it -> it.rows.tailMap(RowKeys.votesFrom(0)).isEmpty());
   }
@@ -76,15 +78,17 @@ class ElectionsTest {
   /** A child's leader may have read how far a generation had come from a copy that was dropped. */
   @Test
   void aChildDoesNotCountTheProgressOfAnEarlierCopy() {
-    Duration generation = KEPT.dividedBy(Settings.GENERATIONS_KEPT);
+    Duration generation = KEPT.dividedBy(ParticipantSettings.GENERATIONS_KEPT);
     store.simulation.runFor(generation.multipliedBy(8).plusSeconds(1));
     assertThat(table.rows).doesNotContainKey(RowKeys.AGING);
     store.split(Slots.COUNT / 4);
     SteadyTable child = store.tables.getLast();
-    child.rows.put(RowKeys.GENERATION, new Stored.Generation(1, 0));
+    child.rows.put(RowKeys.GENERATION, new ShardRow.Generation(1, 0));
     child.rows.put(
-        RowKeys.AGING, new Stored.AgingProgress(1, generation.toMillis() - 1, Optional.empty()));
-    child.rows.put(RowKeys.INHERITANCE, new Stored.Inheritance(new Handover.Label(1, 1, 9, 0)));
+        RowKeys.AGING,
+        new ShardRow.RetentionProgress(1, generation.toMillis() - 1, Optional.empty()));
+    child.rows.put(
+        RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(new SplitTransfer.ChunkId(1, 1, 9, 0)));
     store.simulation.runFor(generation.minusSeconds(2));
 
     assertThat(store.simulation.marked("dropped an earlier copy")).isOne();
@@ -92,7 +96,7 @@ class ElectionsTest {
   }
 
   private void claim(Bytes id) {
-    store.run(new Part(Optional.of(new Part.Claim(id, OUTCOME)), List.of()));
+    store.run(new Subtransaction(Optional.of(new Subtransaction.IdClaim(id, OUTCOME)), List.of()));
   }
 
   private void electEvery(int millis) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,11 +58,13 @@ class HotKeysTest {
     SimulatedStore store = ledger.store;
     List<Bytes> pair = ledger.pairOnTwoShards();
     store.run(new Op.Set(pair.getFirst(), Decimal.format(100)));
-    Part exclusive = Part.of(new Op.Increment(pair.getLast(), 1));
+    Subtransaction exclusive = Subtransaction.of(new Op.Increment(pair.getLast(), 1));
     var votes = new ArrayList<Vote>();
-    store.transact(List.of(Part.of(new Op.Add(pair.getFirst(), 1)), exclusive), votes::addAll);
+    store.transact(
+        List.of(Subtransaction.of(new Op.Add(pair.getFirst(), 1)), exclusive), votes::addAll);
     for (int debit = 0; debit < 30; debit++) {
-      store.transact(List.of(Part.of(new Op.Add(pair.getFirst(), -60, 0)), exclusive), _ -> {});
+      store.transact(
+          List.of(Subtransaction.of(new Op.Add(pair.getFirst(), -60, 0)), exclusive), _ -> {});
     }
     store.simulation.runFor(Duration.ofMillis(100));
     assertThat(votes).hasSize(2).allMatch(Vote.Yes.class::isInstance);

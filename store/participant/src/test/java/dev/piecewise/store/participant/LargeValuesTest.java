@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Judge;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +33,7 @@ class LargeValuesTest {
       IntStream.range(0, 700).mapToObj(number -> Bytes.of("key" + number)).toList();
 
   private final SimulatedStore store =
-      new SimulatedStore(1, Map.of(), Settings.production(Duration.ofHours(1)));
+      new SimulatedStore(1, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
   private final SteadyTable table = store.tables.getFirst();
 
   @BeforeEach
@@ -46,10 +46,11 @@ class LargeValuesTest {
     assertThat(store.run(onEach(KEYS, Op.Exists::new))).isEqualTo(counts(1));
     assertThat(store.run(onEach(KEYS, Op.Length::new))).isEqualTo(counts(LARGE.length()));
     assertThat(store.run(onEach(KEYS, key -> new Op.Add(key, 1))))
-        .isEqualTo(new Vote.Declined(0, Failure.NOT_AN_INTEGER));
+        .isEqualTo(new Vote.Declined(0, OpFailure.NOT_AN_INTEGER));
     assertThat(store.run(onEach(KEYS, Op.Delete::new))).isEqualTo(counts(1));
     assertThat(table.bytesRead).isLessThan(MEBIBYTE);
-    assertThat(table.rows.keySet()).noneMatch(row -> table.rows.get(row) instanceof Stored.Body);
+    assertThat(table.rows.keySet())
+        .noneMatch(row -> table.rows.get(row) instanceof ShardRow.LargeValue);
   }
 
   @Test
@@ -63,12 +64,12 @@ class LargeValuesTest {
   @Test
   void aPartThatExaminesTooMuchIsDeclinedBeforeItsValuesAreLoaded() {
     assertThat(store.run(onEach(KEYS, key -> new Op.Append(key, Bytes.of("x")))))
-        .isEqualTo(new Vote.Declined(16, Failure.TOO_LONG));
+        .isEqualTo(new Vote.Declined(16, OpFailure.TOO_LONG));
     assertThat(store.run(onEach(KEYS, Op.Get::new)))
-        .isEqualTo(new Vote.Declined(8, Failure.TOO_LONG));
+        .isEqualTo(new Vote.Declined(8, OpFailure.TOO_LONG));
     assertThat(store.run(onEach(KEYS, key -> new Op.IfEquals(key, Bytes.EMPTY))))
-        .isEqualTo(new Vote.Declined(0, Failure.CONDITION));
-    assertThat(table.mostBytesInAnswer).isLessThan(Judge.MAX_EXAMINED_BYTES);
+        .isEqualTo(new Vote.Declined(0, OpFailure.CONDITION));
+    assertThat(table.mostBytesInAnswer).isLessThan(VoteEvaluator.MAX_EXAMINED_BYTES);
   }
 
   @Test
@@ -100,14 +101,16 @@ class LargeValuesTest {
   void nothingIsFetchedForAnAttemptThatWasCalledOff() {
     Context coordinator = store.simulation.contextOf(SimulatedStore.SELF);
     for (int number = 0; number < 100; number++) {
-      var attempt = new Attempt(1_000, 1, number);
-      Part part = Part.of(new Op.Get(KEYS.get(number)));
-      List<Integer> slots = List.of(part.slot(), (part.slot() + 1) % Slots.COUNT);
+      var attemptId = new AttemptId(1_000, 1, number);
+      Subtransaction subtransaction = Subtransaction.of(new Op.Get(KEYS.get(number)));
+      List<Integer> slots =
+          List.of(subtransaction.slot(), (subtransaction.slot() + 1) % Slots.COUNT);
       coordinator.send(
           Shard.at(0, 0),
-          new Shard.Prepare(attempt, new Age(0, 0), slots, part, SimulatedStore.SELF));
+          new Shard.Prepare(
+              attemptId, new TransactionAge(0, 0), slots, subtransaction, SimulatedStore.SELF));
       store.simulation.after(
-          1_000, () -> coordinator.send(Shard.at(0, 0), new Shard.Decide(attempt, false)));
+          1_000, () -> coordinator.send(Shard.at(0, 0), new Shard.Decide(attemptId, false)));
     }
     store.simulation.runFor(Duration.ofMillis(100));
     assertThat(table.bytesRead).isLessThan(30 * MEBIBYTE);
@@ -115,7 +118,7 @@ class LargeValuesTest {
 
   @Test
   void aLargeReadAcrossShardsIsAnsweredWholeButNotLogged() {
-    var two = new SimulatedStore(2, Map.of(), Settings.production(Duration.ofHours(1)));
+    var two = new SimulatedStore(2, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
     List<Bytes> keys = KEYS.subList(0, 8);
     keys.forEach(key -> two.run(new Op.Set(key, LARGE)));
     var votes = new ArrayList<Vote>();
@@ -125,14 +128,16 @@ class LargeValuesTest {
     assertThat(votes).hasSize(2);
     assertThat(votes.stream().mapToInt(Vote::resultBytes).sum()).isEqualTo(8 * LARGE.length());
     assertThat(two.tables.stream().flatMap(it -> it.rows.values().stream()))
-        .noneMatch(row -> row instanceof Stored.Cast cast && cast.vote().showsValues());
+        .noneMatch(
+            row ->
+                row instanceof ShardRow.VoteRecord voteRecord && voteRecord.vote().showsValues());
   }
 
-  private static Part onEach(List<Bytes> keys, Function<Bytes, Op> op) {
-    return new Part(Optional.empty(), keys.stream().map(op).toList());
+  private static Subtransaction onEach(List<Bytes> keys, Function<Bytes, Op> op) {
+    return new Subtransaction(Optional.empty(), keys.stream().map(op).toList());
   }
 
   private static Vote counts(long each) {
-    return new Vote.Yes(Collections.<Result>nCopies(KEYS.size(), new Result.Count(each)));
+    return new Vote.Yes(Collections.<OpResult>nCopies(KEYS.size(), new OpResult.Count(each)));
   }
 }

@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.Reach;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.contracts.shard.Vouching;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -35,29 +35,30 @@ import org.junit.jupiter.api.Test;
 class LateVoteTest {
   private static final Ref<Shard.Reply> COORDINATOR = Shard.CLIENT.at(9);
   private static final Bytes KEY = Bytes.of("a");
-  private static final List<Part> PARTS =
-      List.of(Part.of(new Op.Add(Bytes.of("b"), 1)), Part.of(new Op.Add(KEY, 1)));
-  private static final Attempt LATE = new Attempt(0, 0, 1);
+  private static final List<Subtransaction> PARTS =
+      List.of(
+          Subtransaction.of(new Op.Add(Bytes.of("b"), 1)), Subtransaction.of(new Op.Add(KEY, 1)));
+  private static final AttemptId LATE = new AttemptId(0, 0, 1);
 
   private final Simulation simulation = new Simulation(Pace.STEADY);
   private final List<Participant> leaders = new ArrayList<>();
   private final List<SteadyTable> tables = new ArrayList<>();
-  private final Map<Integer, Citation> places = new HashMap<>();
-  private final List<Log.Canvass> canvasses = new ArrayList<>();
+  private final Map<Integer, LogDependency> places = new HashMap<>();
+  private final List<Log.RollbackCheck> canvasses = new ArrayList<>();
 
   @BeforeEach
   void commitOneAttempt() {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1, 2), List.of(1, 2, 0)));
     simulation.add(
         (message, _) -> {
-          if (message instanceof Shard.CitableVote(_, var place)) {
+          if (message instanceof Shard.VotedWithPosition(_, var place)) {
             places.put(place.shard(), place);
           }
         },
         COORDINATOR,
         List.of(Shard.CLIENT, Reconciliation.RECONCILER));
     simulation.add(
-        (message, _) -> canvasses.add((Log.Canvass) message),
+        (message, _) -> canvasses.add((Log.RollbackCheck) message),
         Log.REPLICA.at(1, "1"),
         List.of(Log.REPLICA));
     for (int node = 0; node < 3; node++) {
@@ -66,7 +67,8 @@ class LateVoteTest {
     for (int shard = 0; shard < 3; shard++) {
       for (int node = 0; node < 3; node++) {
         Ref<?> address = Shard.at(node, shard);
-        var replica = new Participant(map, shard, Settings.production(Duration.ofHours(1)));
+        var replica =
+            new Participant(map, shard, ParticipantSettings.production(Duration.ofHours(1)));
         simulation.add(replica, address, Participant.INTERFACES);
         if (node == shard) {
           leaders.add(replica);
@@ -74,11 +76,11 @@ class LateVoteTest {
           tables.getLast().origin = origin(shard, 1);
           simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
         } else {
-          replica.receive(new Table.Follow(shard), simulation.contextOf(address));
+          replica.receive(new Table.BecameFollower(shard), simulation.contextOf(address));
         }
       }
     }
-    Attempt first = new Attempt(0, 0, 0);
+    AttemptId first = new AttemptId(0, 0, 0);
     prepare(first, 0, 1);
     decide(first, 0, 1);
     assertThat(leaders).allMatch(it -> it.status().undecided() == 0);
@@ -86,11 +88,11 @@ class LateVoteTest {
 
   @Test
   void anOriginIsAskedForOnlyOnce() {
-    long questions = simulation.sent(Vouching.Question.class);
+    long questions = simulation.sent(RecoveryPointCheck.Question.class);
     prepare(LATE, 0, 1);
     decide(LATE, 0, 1);
 
-    assertThat(simulation.sent(Vouching.Question.class)).isEqualTo(questions);
+    assertThat(simulation.sent(RecoveryPointCheck.Question.class)).isEqualTo(questions);
     assertBalanceSettlesAt(2);
   }
 
@@ -110,8 +112,8 @@ class LateVoteTest {
     voteAndGoBack();
     canvass();
     prepare(LATE, 1);
-    var yes = new Fellow.Resolved(LATE, PARTS.getFirst().slot(), Fellow.Stance.YES);
-    send(Fellow.at(1, 1), new Fellow.CitableStance(yes, places.get(0)));
+    var yes = new PeerShard.VoteReport(LATE, PARTS.getFirst().slot(), PeerShard.VoteKind.YES);
+    send(PeerShard.at(1, 1), new PeerShard.VoteReportWithPosition(yes, places.get(0)));
 
     assertBalanceSettlesAt(1);
   }
@@ -140,13 +142,13 @@ class LateVoteTest {
 
   @Test
   void norOnAnAnswerFromBeforeTheCanvass() {
-    var requests = new ArrayList<Vouching.Request>();
+    var requests = new ArrayList<RecoveryPointCheck.Request>();
     beginNextReign(1);
     voteAndGoBack();
     simulation.cutLinks.add(Set.of(0, 1));
     simulation.onlooker =
         (_, message) -> {
-          if (message instanceof Vouching.Request request) {
+          if (message instanceof RecoveryPointCheck.Request request) {
             requests.add(request);
           }
         };
@@ -154,7 +156,8 @@ class LateVoteTest {
     decide(LATE, 1);
     canvass();
     send(
-        Vouching.at(1, 1), new Vouching.Vouched(requests.getFirst().name(), List.of(origin(0, 1))));
+        RecoveryPointCheck.at(1, 1),
+        new RecoveryPointCheck.Verified(requests.getFirst().name(), List.of(origin(0, 1))));
     simulation.cutLinks.clear();
 
     assertBalanceSettlesAt(1);
@@ -165,10 +168,10 @@ class LateVoteTest {
   void norByTheShardThatHasLostItsVoteAndCastAnother() {
     voteAndGoBack();
     canvass();
-    Citation lost = places.get(0);
+    LogDependency lost = places.get(0);
     prepare(LATE, 0, 1);
     var abort = new Shard.Decide(LATE, false);
-    send(Shard.at(0, 0), new Shard.CitingDecide(abort, List.of(lost, places.get(1))));
+    send(Shard.at(0, 0), new Shard.DecideWithDependencies(abort, List.of(lost, places.get(1))));
 
     assertBalanceSettlesAt(2);
     assertThat(simulation.marked("resolved to commit")).isEqualTo(2);
@@ -191,16 +194,18 @@ class LateVoteTest {
     var vouched = new ArrayList<Long>();
     simulation.onlooker =
         (_, message) -> {
-          if (message instanceof Vouching.Vouched) {
-            vouched.add(simulation.sent(Vouching.Answer.class));
+          if (message instanceof RecoveryPointCheck.Verified) {
+            vouched.add(simulation.sent(RecoveryPointCheck.Answer.class));
           }
         };
-    long answers = simulation.sent(Vouching.Answer.class);
+    long answers = simulation.sent(RecoveryPointCheck.Answer.class);
     var first = List.of(new ShardMap.Owner(0, List.of(0), ShardMap.FOUNDING));
 
     for (int number = 0; number < 100; number++) {
-      var request = new Vouching.Request(new Vouching.Name(0, 0, number), first, Vouching.at(1, 1));
-      simulation.contextOf(Shard.at(1, 1)).send(Vouching.NOTARY.at(1), request);
+      var request =
+          new RecoveryPointCheck.Request(
+              new RecoveryPointCheck.RequestId(0, 0, number), first, RecoveryPointCheck.at(1, 1));
+      simulation.contextOf(Shard.at(1, 1)).send(RecoveryPointCheck.NOTARY.at(1), request);
     }
     simulation.runFor(Duration.ofSeconds(1));
 
@@ -238,19 +243,20 @@ class LateVoteTest {
     decide(LATE, 0, 1);
 
     assertBalanceSettlesAt(2);
-    assertThat(simulation.sent(Fellow.Resolve.class)).as("questions about votes").isZero();
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).as("questions about votes").isZero();
   }
 
   @Test
   void aChildTakesNoSlotsThatItsParentHasGotBack() {
-    var deed = new Disk.Put(RowKeys.DEED, Stored.Deed.to(new Span(4_096, 8_191)));
+    var deed = new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(new SlotRange(4_096, 8_191)));
     var last =
-        new Handover.Parcel(new Handover.Label(1, 1, 0, 1), List.of(deed), true, Handover.at(0, 0));
+        new SplitTransfer.SplitChunk(
+            new SplitTransfer.ChunkId(1, 1, 0, 1), List.of(deed), true, SplitTransfer.at(0, 0));
     voteAndGoBack();
-    send(Handover.at(2, 2), new Handover.Citable(last, List.of(places.get(0))));
+    send(SplitTransfer.at(2, 2), new SplitTransfer.WithDependencies(last, List.of(places.get(0))));
     assertThat(leaders.get(2).awaitsSlots()).isTrue();
 
-    send(Handover.at(2, 2), new Handover.Citable(last, List.of(origin(0, 2))));
+    send(SplitTransfer.at(2, 2), new SplitTransfer.WithDependencies(last, List.of(origin(0, 2))));
     assertThat(leaders.get(2).servedSlots()).isPresent();
   }
 
@@ -265,8 +271,8 @@ class LateVoteTest {
   }
 
   private void canvass() {
-    var end = new Reach(places.get(0).after(-1), List.of(), 0);
-    send(Vouching.at(1, 1), new Vouching.Doubt(List.of(end), 0, 1));
+    var end = new LogExtent(places.get(0).after(-1), List.of(), 0);
+    send(RecoveryPointCheck.at(1, 1), new RecoveryPointCheck.Invalidate(List.of(end), 0, 1));
   }
 
   private void beginNextReign(int shard) {
@@ -276,19 +282,22 @@ class LateVoteTest {
     simulation.runFor(Duration.ofMillis(30));
   }
 
-  private void prepare(Attempt attempt, int... shards) {
-    List<Integer> slots = PARTS.stream().map(Part::slot).toList();
+  private void prepare(AttemptId attemptId, int... shards) {
+    List<Integer> slots = PARTS.stream().map(Subtransaction::slot).toList();
     for (int shard : shards) {
       send(
           Shard.at(shard, shard),
-          new Shard.Prepare(attempt, new Age(0, 0), slots, PARTS.get(shard), COORDINATOR));
+          new Shard.Prepare(
+              attemptId, new TransactionAge(0, 0), slots, PARTS.get(shard), COORDINATOR));
     }
   }
 
-  private void decide(Attempt attempt, int... shards) {
+  private void decide(AttemptId attemptId, int... shards) {
     var cited = List.of(places.get(0), places.get(1));
     for (int shard : shards) {
-      send(Shard.at(shard, shard), new Shard.CitingDecide(new Shard.Decide(attempt, true), cited));
+      send(
+          Shard.at(shard, shard),
+          new Shard.DecideWithDependencies(new Shard.Decide(attemptId, true), cited));
     }
   }
 
@@ -300,11 +309,11 @@ class LateVoteTest {
   private void assertBalanceSettlesAt(int balance) {
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(leaders).allMatch(it -> it.status().undecided() == 0);
-    var row = (Stored.Data) tables.get(1).rows.get(RowKeys.data(KEY));
+    var row = (ShardRow.Data) tables.get(1).rows.get(RowKeys.data(KEY));
     assertThat(row.cell().value()).contains(Bytes.of(Integer.toString(balance)));
   }
 
-  private static Citation origin(int shard, long name) {
-    return new Citation(shard, 1, name, 0, 0);
+  private static LogDependency origin(int shard, long name) {
+    return new LogDependency(shard, 1, name, 0, 0);
   }
 }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ final class Ledger {
   /** Begins with the balances that so many seconds of 40,000 transfers might have left. */
   Ledger(long seed, int shards, Pace pace, double skew, int agedSeconds) {
     random = new SplittableRandom(seed);
-    var cells = new HashMap<Bytes, Cell>();
+    var cells = new HashMap<Bytes, VersionedValue>();
     double weights = 0;
     for (int rank = 0; rank < ACCOUNTS; rank++) {
       weights += Math.pow(rank + 1, -skew);
@@ -52,9 +52,11 @@ final class Ledger {
       double adds = agedSeconds * 80_000 * Math.pow(rank + 1, -skew) / weights;
       double walk = adds == 0 ? 0 : random.nextGaussian(0, STEP_DEVIATION * Math.sqrt(adds));
       long balance = Math.abs(random.nextInt(2_001) + (long) walk);
-      cells.put(account(rank), Cell.ABSENT.holding(Decimal.format(balance)));
+      cells.put(account(rank), VersionedValue.ABSENT.holding(Decimal.format(balance)));
     }
-    store = new SimulatedStore(shards, cells, Settings.production(Duration.ofHours(1)), pace);
+    store =
+        new SimulatedStore(
+            shards, cells, ParticipantSettings.production(Duration.ofHours(1)), pace);
     openingMoney = money();
   }
 
@@ -69,8 +71,8 @@ final class Ledger {
   void transfer(Consumer<List<Vote>> answer) {
     List<Bytes> pair = pairOnTwoShards();
     long amount = amount();
-    Part debit = Part.of(new Op.Add(pair.getFirst(), -amount, 0));
-    store.transact(List.of(debit, Part.of(new Op.Add(pair.getLast(), amount))), answer);
+    Subtransaction debit = Subtransaction.of(new Op.Add(pair.getFirst(), -amount, 0));
+    store.transact(List.of(debit, Subtransaction.of(new Op.Add(pair.getLast(), amount))), answer);
   }
 
   /** Runs one operation on the hottest account, in an attempt that spans two shards. */
@@ -82,16 +84,18 @@ final class Ledger {
             .findFirst()
             .orElseThrow();
     return answer ->
-        store.transact(List.of(Part.of(op.apply(hottest)), Part.of(new Op.Exists(other))), answer);
+        store.transact(
+            List.of(Subtransaction.of(op.apply(hottest)), Subtransaction.of(new Op.Exists(other))),
+            answer);
   }
 
   void balance(Consumer<List<Vote>> answer) {
-    store.read(Part.of(new Op.Get(draw())), answer);
+    store.read(Subtransaction.of(new Op.Get(draw())), answer);
   }
 
   void snapshot(Consumer<List<Vote>> answer) {
     store.transact(
-        pairOnTwoShards().stream().map(key -> Part.of(new Op.Get(key))).toList(), answer);
+        pairOnTwoShards().stream().map(key -> Subtransaction.of(new Op.Get(key))).toList(), answer);
   }
 
   double waitMillis(double quantile) {
@@ -101,7 +105,8 @@ final class Ledger {
   long money() {
     return store.tables.stream()
         .flatMap(table -> table.rows.values().stream())
-        .mapToLong(row -> row instanceof Stored.Data it ? Meaning.number(it.cell()).orElse(0) : 0)
+        .mapToLong(
+            row -> row instanceof ShardRow.Data it ? OpEvaluator.number(it.cell()).orElse(0) : 0)
         .sum();
   }
 

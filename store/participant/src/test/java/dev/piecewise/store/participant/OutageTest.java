@@ -3,10 +3,10 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What three shards keep of their votes while one is cut off for long. The time is virtual. */
 class OutageTest {
   private final SimulatedStore store =
-      new SimulatedStore(3, Map.of(), Settings.production(Duration.ofHours(1)));
+      new SimulatedStore(3, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
 
   /** Shard 0 is the dean. The others hold an attempt in doubt with the shard that is out. */
   @ParameterizedTest
@@ -66,7 +66,7 @@ class OutageTest {
     int cut = Slots.COUNT - 1_000;
     Bytes given = keyWhere(key -> Slots.of(key) >= cut);
     Bytes kept = keyWhere(key -> store.shardOf(key) == 2 && Slots.of(key) < cut);
-    Part straddling = Part.of(new Op.Add(kept, 1), new Op.Add(given, 1));
+    Subtransaction straddling = Subtransaction.of(new Op.Add(kept, 1), new Op.Add(given, 1));
     assertThat(straddling.slot()).isLessThan(cut);
     store.transact(List.of(straddling, credits(1).getFirst()), _ -> {});
     pass(Duration.ofMillis(2));
@@ -127,12 +127,14 @@ class OutageTest {
   }
 
   private long balance(int shard) {
-    var data = (Stored.Data) store.tables.get(shard).rows.get(RowKeys.data(keyOn(shard)));
-    return Meaning.number(data.cell()).orElseThrow();
+    var data = (ShardRow.Data) store.tables.get(shard).rows.get(RowKeys.data(keyOn(shard)));
+    return OpEvaluator.number(data.cell()).orElseThrow();
   }
 
-  private List<Part> credits(int... shards) {
-    return IntStream.of(shards).mapToObj(it -> Part.of(new Op.Add(keyOn(it), 1))).toList();
+  private List<Subtransaction> credits(int... shards) {
+    return IntStream.of(shards)
+        .mapToObj(it -> Subtransaction.of(new Op.Add(keyOn(it), 1)))
+        .toList();
   }
 
   private Bytes keyOn(int shard) {

@@ -3,13 +3,13 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.ops.Failure;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Cursors;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,15 +30,17 @@ class ParticipantTest {
   @Test
   void anIdIsKeptForTheRetentionTimeAndThenItsDeadlineExpires() {
     SimulatedStore store = store(1);
-    var outcome = new Outcome(Bytes.EMPTY, Duration.ofMinutes(20).toMillis(), Outcome.COMMITTED);
+    var recordedOutcome =
+        new RecordedOutcome(
+            Bytes.EMPTY, Duration.ofMinutes(20).toMillis(), RecordedOutcome.COMMITTED);
     store.simulation.runFor(Duration.ofMinutes(14));
-    assertThat(store.run(claim(KEY, outcome))).isInstanceOf(Vote.Yes.class);
+    assertThat(store.run(claim(KEY, recordedOutcome))).isInstanceOf(Vote.Yes.class);
 
-    store.simulation.runFor(RETENTION.plus(Settings.longestWait(RETENTION)));
-    assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Known(outcome));
+    store.simulation.runFor(RETENTION.plus(ParticipantSettings.longestWait(RETENTION)));
+    assertThat(store.run(claim(KEY, recordedOutcome))).isEqualTo(new Vote.Known(recordedOutcome));
 
     store.simulation.runFor(RETENTION.dividedBy(4));
-    assertThat(store.run(claim(KEY, outcome))).isEqualTo(new Vote.Expired());
+    assertThat(store.run(claim(KEY, recordedOutcome))).isEqualTo(new Vote.Expired());
   }
 
   /** Or a copy that was on its way when its node was paused would run again. */
@@ -46,37 +48,46 @@ class ParticipantTest {
   @ValueSource(ints = {1, 4, 7, 11})
   void anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed(int retentionSeconds) {
     var store =
-        new SimulatedStore(1, Map.of(), Settings.production(Duration.ofSeconds(retentionSeconds)));
+        new SimulatedStore(
+            1, Map.of(), ParticipantSettings.production(Duration.ofSeconds(retentionSeconds)));
     Map<Bytes, ?> rows = store.tables.getFirst().rows;
     // The timer of the seal is running already, so this id has to wait for the next one.
     store.run(new Op.Add(KEY, 1));
     store.simulation.runFor(Duration.ofSeconds(1));
-    store.run(claim(KEY, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED)));
-    long votedBelow = ((Stored.Watermarks) rows.get(RowKeys.WATERMARKS)).votedBelow();
+    store.run(
+        claim(
+            KEY,
+            new RecordedOutcome(
+                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED)));
+    long votedBelow = ((ShardRow.Watermarks) rows.get(RowKeys.WATERMARKS)).votedBelow();
     for (int step = 0; step < 300 && rows.containsKey(RowKeys.id(KEY)); step++) {
       store.simulation.runFor(Duration.ofMillis(100));
     }
     assertThat(rows).doesNotContainKey(RowKeys.id(KEY));
-    assertThat(((Stored.Watermarks) rows.get(RowKeys.WATERMARKS)).sealedBelow())
+    assertThat(((ShardRow.Watermarks) rows.get(RowKeys.WATERMARKS)).sealedBelow())
         .isEqualTo(votedBelow);
   }
 
   @Test
   void aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused() {
     SimulatedStore store = store(1);
-    Part claim = claim(KEY, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED));
+    Subtransaction claim =
+        claim(
+            KEY,
+            new RecordedOutcome(
+                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED));
     store.simulation.runFor(Duration.ofMinutes(20));
     assertThat(store.runDated(claim, 0)).as("before any id can go").isInstanceOf(Vote.Yes.class);
 
     // The last generation in which the id is kept.
-    store.simulation.runFor(RETENTION.plus(Settings.longestWait(RETENTION)));
-    long sentIn = 1 + Settings.GENERATIONS_KEPT;
+    store.simulation.runFor(RETENTION.plus(ParticipantSettings.longestWait(RETENTION)));
+    long sentIn = 1 + ParticipantSettings.GENERATIONS_KEPT;
     assertThat(store.runDated(claim, sentIn)).isInstanceOf(Vote.Known.class);
 
     store.simulation.runFor(RETENTION.dividedBy(4));
     assertThat(store.tables.getFirst().rows).doesNotContainKey(RowKeys.id(KEY));
     assertThat(store.runDated(claim, sentIn)).isEqualTo(Vote.Refused.CONFLICT);
-    assertThat(store.otherReplies).contains(new Shard.Aged(0, sentIn + 1));
+    assertThat(store.otherReplies).contains(new Shard.GenerationHint(0, sentIn + 1));
     assertThat(store.runDated(claim, sentIn + 1)).isInstanceOf(Vote.Yes.class);
   }
 
@@ -84,7 +95,11 @@ class ParticipantTest {
   void votesIdsAndDeletedKeysLeaveNothingBehind() {
     SimulatedStore store = store(1);
     for (Bytes key : keys(600)) {
-      store.run(claim(key, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED)));
+      store.run(
+          claim(
+              key,
+              new RecordedOutcome(
+                  Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED)));
       store.run(new Op.Set(key, key), new Op.Delete(key));
     }
     store.simulation.runFor(RETENTION.multipliedBy(2));
@@ -97,12 +112,12 @@ class ParticipantTest {
     SimulatedStore store = store(1);
     var keys = new ArrayList<>(keys(50));
     keys.addAll(List.of(Bytes.of("{t}14995"), Bytes.of("{t}52733")));
-    assertThat(Cursors.of(keys.get(50))).isEqualTo(Cursors.of(keys.get(51)));
+    assertThat(ScanCursors.of(keys.get(50))).isEqualTo(ScanCursors.of(keys.get(51)));
     keys.forEach(key -> store.run(new Op.Set(key, key)));
     store.run(new Op.Delete(keys.removeFirst()));
 
     var found = new ArrayList<Bytes>();
-    for (long cursor = 0; cursor != Cursors.END; ) {
+    for (long cursor = 0; cursor != ScanCursors.END; ) {
       Shard.Keys page = store.scan(cursor, 1);
       found.addAll(page.keys());
       cursor = page.next();
@@ -112,14 +127,15 @@ class ParticipantTest {
 
   @Test
   void keysThatCollideUnderACheapHashDoNotShareACursor() {
-    assertThat(Cursors.of(Bytes.of("{t}bqvryp"))).isNotEqualTo(Cursors.of(Bytes.of("{t}otvpdc")));
+    assertThat(ScanCursors.of(Bytes.of("{t}bqvryp")))
+        .isNotEqualTo(ScanCursors.of(Bytes.of("{t}otvpdc")));
   }
 
   @Test
   void aScanNeverLoadsAllOfAGreatCrowdOfKeysWithOneCursor() {
     SimulatedStore store = store(1);
     SteadyTable table = store.tables.getFirst();
-    var data = new Stored.Data(Cell.ABSENT.holding(KEY));
+    var data = new ShardRow.Data(VersionedValue.ABSENT.holding(KEY));
     keys(50_000).forEach(key -> table.rows.put(RowKeys.dataFrom(0).concat(key), data));
     store.beginScan(0, 1_000);
     store.simulation.runFor(Duration.ofSeconds(1));
@@ -133,7 +149,9 @@ class ParticipantTest {
     store.run(new Op.Add(KEY, 1));
     store.tables.getLast().pauseMicros = 3_000_000;
     store.transact(
-        List.of(Part.of(new Op.Add(KEY, 1)), Part.of(new Op.Add(KEY_ELSEWHERE, 1))), _ -> {});
+        List.of(
+            Subtransaction.of(new Op.Add(KEY, 1)), Subtransaction.of(new Op.Add(KEY_ELSEWHERE, 1))),
+        _ -> {});
     for (int scans = 0; scans < 200; scans++) {
       store.simulation.runFor(Duration.ofMillis(10));
       store.beginScan(0, 10);
@@ -152,11 +170,11 @@ class ParticipantTest {
       store.run(new Op.Add(KEY, start));
       var votes = new ArrayList<Vote>();
       for (int count = 0; count < 2; count++) {
-        Part add = Part.of(new Op.Add(KEY, Long.signum(start)));
-        store.transact(List.of(add, Part.of(new Op.Get(KEY_ELSEWHERE))), votes::addAll);
+        Subtransaction add = Subtransaction.of(new Op.Add(KEY, Long.signum(start)));
+        store.transact(List.of(add, Subtransaction.of(new Op.Get(KEY_ELSEWHERE))), votes::addAll);
       }
       store.simulation.runFor(Duration.ofSeconds(1));
-      assertThat(votes).containsOnlyOnce(new Vote.Declined(0, Failure.OVERFLOW));
+      assertThat(votes).containsOnlyOnce(new Vote.Declined(0, OpFailure.OVERFLOW));
     }
   }
 
@@ -166,9 +184,10 @@ class ParticipantTest {
     store.simulation.runFor(Duration.ofMillis(1));
     var votes = new ArrayList<Vote>();
     keys(20_000)
-        .forEach(key -> store.transact(List.of(Part.of(new Op.Add(key, 1))), votes::addAll));
+        .forEach(
+            key -> store.transact(List.of(Subtransaction.of(new Op.Add(key, 1))), votes::addAll));
     store.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(votes).hasSize(Settings.production(RETENTION).limits().requests());
+    assertThat(votes).hasSize(ParticipantSettings.production(RETENTION).limits().requests());
     assertThat(store.otherReplies)
         .hasSize(20_000 - votes.size())
         .containsOnly(new Shard.Overloaded(0));
@@ -180,7 +199,7 @@ class ParticipantTest {
     SimulatedStore store = store(1);
     store.run(new Op.Add(KEY, 1));
     store.tables.getFirst().pauseMicros = 3_000_000;
-    store.transact(List.of(Part.of(new Op.Add(KEY, 1))), _ -> {});
+    store.transact(List.of(Subtransaction.of(new Op.Add(KEY, 1))), _ -> {});
     store.simulation.runFor(Duration.ofMillis(30));
     assertThat(store.probe()).isZero();
     store.simulation.runFor(Duration.ofMillis(900));
@@ -195,19 +214,22 @@ class ParticipantTest {
   void whatWasReadAcrossShardsIsNotKeptWithItsVote() {
     SimulatedStore store = store(2);
     store.run(new Op.Set(KEY, Bytes.wrap(new byte[60_000])));
-    store.transact(List.of(Part.of(new Op.Get(KEY)), Part.of(new Op.Get(KEY_ELSEWHERE))), _ -> {});
+    store.transact(
+        List.of(Subtransaction.of(new Op.Get(KEY)), Subtransaction.of(new Op.Get(KEY_ELSEWHERE))),
+        _ -> {});
     store.simulation.runFor(Duration.ofSeconds(1));
     assertThat(store.tables.getFirst().rows.tailMap(RowKeys.votesFrom(0)).values())
         .hasSize(2)
-        .allMatch(vote -> ((Stored) vote).approximateBytes() < 100);
+        .allMatch(vote -> ((ShardRow) vote).approximateBytes() < 100);
   }
 
   private static SimulatedStore store(int shards) {
-    return new SimulatedStore(shards, Map.of(), Settings.production(RETENTION));
+    return new SimulatedStore(shards, Map.of(), ParticipantSettings.production(RETENTION));
   }
 
-  private static Part claim(Bytes id, Outcome outcome) {
-    return new Part(Optional.of(new Part.Claim(id, outcome)), List.of());
+  private static Subtransaction claim(Bytes id, RecordedOutcome recordedOutcome) {
+    return new Subtransaction(
+        Optional.of(new Subtransaction.IdClaim(id, recordedOutcome)), List.of());
   }
 
   private static List<Bytes> keys(int count) {

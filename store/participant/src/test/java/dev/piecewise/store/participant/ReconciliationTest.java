@@ -6,19 +6,19 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -40,9 +40,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the reconciler chooses, and which rows remain, after tables went back. Time is virtual. */
 class ReconciliationTest {
-  private static final Settings SETTINGS = Settings.production(Duration.ofHours(1));
+  private static final ParticipantSettings SETTINGS =
+      ParticipantSettings.production(Duration.ofHours(1));
   private static final Ref<Reconciliation.Input> RECONCILER = Reconciliation.RECONCILER.at(2_000);
-  private static final Span UPPER = Span.ALL.from(Slots.COUNT / 2);
+  private static final SlotRange UPPER = SlotRange.ALL.from(Slots.COUNT / 2);
 
   /** One key on each of three shards. The last is also in the upper half of the slots. */
   private static final List<Bytes> KEYS = List.of(Bytes.of("b"), Bytes.of("c"), Bytes.of("a"));
@@ -68,7 +69,7 @@ class ReconciliationTest {
         .containsExactly(tuple(List.of(KEYS.get(shard)), Basis.GUESS));
     assertThat(read(KEYS.get(shard))).isEqualTo(value(null));
     pass(60);
-    assertThat(store.tables).allMatch(table -> count(table, Stored.Cast.class) == 0);
+    assertThat(store.tables).allMatch(table -> count(table, ShardRow.VoteRecord.class) == 0);
     assertThat(reconcile().decisions()).isEmpty();
   }
 
@@ -76,9 +77,13 @@ class ReconciliationTest {
   void theOutcomeOfItsIdCommitsAnAttemptOnEveryShardThatHoldsIt() {
     found(3, Map.of());
     Bytes id = KEYS.getFirst();
-    var claim =
-        new Part.Claim(id, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, Outcome.COMMITTED));
-    transactAndRollBack(List.of(new Part(Optional.of(claim), List.of()), add(1), add(2)), 1, 2);
+    var idClaim =
+        new Subtransaction.IdClaim(
+            id,
+            new RecordedOutcome(
+                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED));
+    transactAndRollBack(
+        List.of(new Subtransaction(Optional.of(idClaim), List.of()), add(1), add(2)), 1, 2);
 
     assertThat(reconcile().decisions())
         .extracting(Decision::id, Decision::shards, Decision::basis)
@@ -89,7 +94,8 @@ class ReconciliationTest {
   @Test
   void aDeclinedVoteAbortsAnAttemptWithoutAGuess() {
     found(3, Map.of());
-    transactAndRollBack(List.of(add(0), Part.of(new Op.Add(KEYS.get(1), -1, 0)), add(2)), 1, 2);
+    transactAndRollBack(
+        List.of(add(0), Subtransaction.of(new Op.Add(KEYS.get(1), -1, 0)), add(2)), 1, 2);
 
     assertThat(reconcile().decisions())
         .extracting(Decision::basis)
@@ -103,9 +109,9 @@ class ReconciliationTest {
     store.tables.get(1).pauseMicros = 100_000;
     store.transact(List.of(add(0), add(1)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(15));
-    Attempt attempt =
-        ((Stored.Undecided) store.tables.getFirst().rows.get(RowKeys.undecided(0))).attempt();
-    outside().send(Fellow.at(0, 0), new Fellow.Forgotten(attempt, add(1).slot()));
+    AttemptId attemptId =
+        ((ShardRow.Prepared) store.tables.getFirst().rows.get(RowKeys.undecided(0))).attempt();
+    outside().send(PeerShard.at(0, 0), new PeerShard.Forgotten(attemptId, add(1).slot()));
     pass(1);
 
     assertThat(store.simulation.marked("found an orphaned attempt")).isOne();
@@ -128,7 +134,7 @@ class ReconciliationTest {
     reconcile();
 
     assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
-    assertThat(count(store.tables.getFirst(), Stored.Data.class)).isZero();
+    assertThat(count(store.tables.getFirst(), ShardRow.Data.class)).isZero();
     assertThat(census(0)).isZero();
   }
 
@@ -156,7 +162,7 @@ class ReconciliationTest {
   /** The child is lost before it has acknowledged the last parcel, so the parent has its rows. */
   @Test
   void aCopyThatIsBegunAgainAfterTheHandOverLeavesThemOutToo() {
-    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("old"))));
+    found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("old"))));
     store.split(UPPER.first());
     while (store.simulation.marked("gave slots up") == 0) {
       store.simulation.runFor(Duration.ofNanos(100_000));
@@ -188,8 +194,8 @@ class ReconciliationTest {
 
   @Test
   void aChildKeepsWhatItHadOfTheCopyExceptAValueWithoutItsBody() {
-    var cells = new HashMap<Bytes, Cell>();
-    Cell small = Cell.ABSENT.holding(Bytes.of("old"));
+    var cells = new HashMap<Bytes, VersionedValue>();
+    VersionedValue small = VersionedValue.ABSENT.holding(Bytes.of("old"));
     IntStream.range(0, 1_000).forEach(it -> cells.put(Bytes.of("{a}" + it), small));
     found(1, cells);
     List<Bytes> large = List.of(Bytes.of("{a}whole"), Bytes.of("{a}torn"));
@@ -211,10 +217,10 @@ class ReconciliationTest {
   @Test
   void aTornTableIsMendedBeforeItServes() {
     Bytes payer = KEYS.getFirst();
-    found(3, Map.of(payer, Cell.ABSENT.holding(Bytes.of("1"))));
+    found(3, Map.of(payer, VersionedValue.ABSENT.holding(Bytes.of("1"))));
     Bytes large = Bytes.of("{b}large");
     store.run(new Op.Set(large, Bytes.of("x".repeat(2_000))));
-    store.transact(List.of(Part.of(new Op.Add(payer, -1, 0)), add(1)), _ -> {});
+    store.transact(List.of(Subtransaction.of(new Op.Add(payer, -1, 0)), add(1)), _ -> {});
     store.simulation.runFor(Duration.ofMillis(15));
     var torn = new TreeMap<>(store.tables.getFirst().rows);
     assertThat(torn).containsKey(RowKeys.undecided(0));
@@ -250,7 +256,7 @@ class ReconciliationTest {
 
   @Test
   void aWatchFromAfterALossOutlivesTheLogsMemoryOfItAndASplit() {
-    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("1"))));
+    found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
     beginReign(77);
     Op watch = watch(UPPER_KEY);
 
@@ -262,7 +268,7 @@ class ReconciliationTest {
 
   @Test
   void aLossThatAnOperatorNamesEndsWatchesForGood() {
-    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("1"))));
+    found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
     beginReign(77);
     Op watch = watch(UPPER_KEY);
 
@@ -276,7 +282,7 @@ class ReconciliationTest {
   @Test
   void aChildThatWaitsForItsSlotsNotesALossToo() {
     found(1, Map.of());
-    outside().send(Shard.at(0, 0).as(Table.CLIENT), new Table.Follow(Table.NO_LEADER));
+    outside().send(Shard.at(0, 0).as(Table.CLIENT), new Table.BecameFollower(Table.NO_LEADER));
     pass(1);
     store.split(UPPER.first());
     pass(1);
@@ -284,11 +290,11 @@ class ReconciliationTest {
 
     for (int time = 0; time < 2; time++) {
       // As a parcel with the parent's row would.
-      rows.put(RowKeys.LAST_LOSS, new Stored.LastLoss(77, 0));
+      rows.put(RowKeys.LAST_LOSS, new ShardRow.LastLoss(77, 0));
       outside().send(Reconciliation.at(1, 1), new Reconciliation.NoteLoss(88));
       pass(1);
 
-      assertThat(rows).containsEntry(RowKeys.LAST_LOSS, new Stored.LastLoss(88, 0));
+      assertThat(rows).containsEntry(RowKeys.LAST_LOSS, new ShardRow.LastLoss(88, 0));
     }
     assertThat(rows).doesNotContainKey(RowKeys.DEED);
   }
@@ -348,9 +354,9 @@ class ReconciliationTest {
     rollBack(0, before);
     store.reports.clear();
 
-    orderSplit(Span.ALL.from(100), addReconciler());
+    orderSplit(SlotRange.ALL.from(100), addReconciler());
 
-    assertThat(count(store.tables.getFirst(), Stored.Data.class)).isOne();
+    assertThat(count(store.tables.getFirst(), ShardRow.Data.class)).isOne();
     assertThat(store.reports).as("neither done, nor off so that the child is erased").isEmpty();
   }
 
@@ -365,7 +371,7 @@ class ReconciliationTest {
     outside().send(Resharding.at(0, 0), new Resharding.Split(99, UPPER.first(), child, director));
     pass(1);
 
-    assertThat(store.reports).containsExactly(new Resharding.SplitOff(0, 99));
+    assertThat(store.reports).containsExactly(new Resharding.SplitCancelled(0, 99));
     topology = founding.with(orderSplit(UPPER, addReconciler()));
     assertThat(store.reports).contains(new Resharding.SplitDone(0, 100));
     assertThat(read(UPPER_KEY)).isEqualTo(value("new"));
@@ -385,11 +391,11 @@ class ReconciliationTest {
         .send(Resharding.at(0, 0), new Resharding.Split(99, 100, UPPER.last(), child, director));
     pass(1);
 
-    assertThat(store.reports).containsExactly(new Resharding.SplitOff(0, 99));
+    assertThat(store.reports).containsExactly(new Resharding.SplitCancelled(0, 99));
   }
 
   /** Shard 1 is the child, under an epoch that was never used. */
-  private ShardMap.Range orderSplit(Span slots, Reconciler reconciler) {
+  private ShardMap.Range orderSplit(SlotRange slots, Reconciler reconciler) {
     long epoch = 100;
     var child = new ShardMap.Owner(1, List.of(1), epoch);
     var director = SimulatedStore.SELF.as(Resharding.DIRECTOR);
@@ -413,11 +419,11 @@ class ReconciliationTest {
 
   private Op watch(Bytes key) {
     pass(1);
-    var version = (Result.Count) ((Vote.Yes) ask(new Op.Version(key))).results().getFirst();
+    var version = (OpResult.Count) ((Vote.Yes) ask(new Op.Version(key))).results().getFirst();
     return new Op.IfVersion(key, version.number());
   }
 
-  private void found(int shards, Map<Bytes, Cell> cells) {
+  private void found(int shards, Map<Bytes, VersionedValue> cells) {
     store = new SimulatedStore(shards, cells, SETTINGS);
     int follower = Simulation.FIRST_FOLLOWER;
     founding =
@@ -430,7 +436,7 @@ class ReconciliationTest {
   }
 
   /** The tables go back to when they had the vote and not the decision, a minute later. */
-  private List<Participant> transactAndRollBack(List<Part> parts, int... shards) {
+  private List<Participant> transactAndRollBack(List<Subtransaction> parts, int... shards) {
     store.transact(parts, _ -> {});
     store.simulation.runFor(Duration.ofMillis(15));
     var backups = store.tables.stream().map(table -> new TreeMap<>(table.rows)).toList();
@@ -440,22 +446,23 @@ class ReconciliationTest {
 
   /** Returns the parent's table from before the split. The store's client does not hear of it. */
   private Map<Bytes, Object> splitAndOverwrite() {
-    found(1, Map.of(UPPER_KEY, Cell.ABSENT.holding(Bytes.of("old"))));
+    found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("old"))));
     var before = new TreeMap<>(store.tables.getFirst().rows);
     split();
-    var cell = new Stored.Data(Cell.ABSENT.holding(Bytes.of("new")));
+    var cell = new ShardRow.Data(VersionedValue.ABSENT.holding(Bytes.of("new")));
     store.tables.get(1).rows.put(RowKeys.data(UPPER_KEY), cell);
     return before;
   }
 
   /** Of an attempt with a part in each half of the slots, only this one ever arrives. */
   private void prepareLowerPart() {
-    var attempt = new Attempt(outside().clockMillis() / 1_000, 7, 0);
+    var attemptId = new AttemptId(outside().clockMillis() / 1_000, 7, 0);
     List<Integer> slots = List.of(add(0).slot(), add(2).slot());
     outside()
         .send(
             Shard.at(0, 0),
-            new Shard.Prepare(attempt, new Age(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
+            new Shard.Prepare(
+                attemptId, new TransactionAge(0, 0), slots, add(0), Shard.CLIENT.at(1_000)));
     pass(2);
   }
 
@@ -469,11 +476,12 @@ class ReconciliationTest {
 
   private Participant rollBack(int shard, Map<Bytes, Object> rows) {
     Ref<?> address = Shard.at(shard, shard);
-    outside().send(address.as(Table.CLIENT), new Table.Follow(Table.NO_LEADER));
+    outside().send(address.as(Table.CLIENT), new Table.BecameFollower(Table.NO_LEADER));
     pass(1);
     var participant = new Participant(founding, shard, SETTINGS);
     store.simulation.add(participant, address, Participant.INTERFACES);
-    participant.receive(new Resharding.Chart(topology), store.simulation.contextOf(address));
+    participant.receive(
+        new Resharding.ShardMapUpdate(topology), store.simulation.contextOf(address));
     store.tables.set(shard, new SteadyTable(rows));
     store.simulation.add(
         store.tables.get(shard), address.as(Table.REPLICA), List.of(Table.REPLICA));
@@ -510,7 +518,7 @@ class ReconciliationTest {
 
   private Vote ask(Op op) {
     var votes = new ArrayList<Vote>();
-    store.read(Part.of(op), votes::addAll);
+    store.read(Subtransaction.of(op), votes::addAll);
     pass(2);
     return votes.getFirst();
   }
@@ -524,15 +532,15 @@ class ReconciliationTest {
   }
 
   private long census(int shard) {
-    return ((Stored.Census) store.tables.get(shard).rows.get(RowKeys.CENSUS)).keys();
+    return ((ShardRow.KeyCount) store.tables.get(shard).rows.get(RowKeys.CENSUS)).keys();
   }
 
-  private static Part add(int shard) {
-    return Part.of(new Op.Add(KEYS.get(shard), 1));
+  private static Subtransaction add(int shard) {
+    return Subtransaction.of(new Op.Add(KEYS.get(shard), 1));
   }
 
   private static Vote value(String text) {
-    return new Vote.Yes(List.of(new Result.Value(Optional.ofNullable(text).map(Bytes::of))));
+    return new Vote.Yes(List.of(new OpResult.Value(Optional.ofNullable(text).map(Bytes::of))));
   }
 
   private static long count(SteadyTable table, Class<?> type) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Part;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -23,13 +23,15 @@ class SharedMemoryTest {
   private static final Bytes LARGE = Bytes.wrap(new byte[(1 << 20) - 100]);
 
   private final SimulatedStore store =
-      new SimulatedStore(SHARDS, Map.of(), Settings.production(Duration.ofHours(1)));
+      new SimulatedStore(SHARDS, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
 
   @Test
   void leadersLoadNoMoreTogetherThanTheNodeHasRoomFor() {
     store.simulation.poolBytes = 48 << 20;
-    List<Part> appends = onEachShard(15, key -> new Op.Append(key, Bytes.of("x")));
-    appends.forEach(part -> part.ops().forEach(op -> store.run(new Op.Set(op.key(), LARGE))));
+    List<Subtransaction> appends = onEachShard(15, key -> new Op.Append(key, Bytes.of("x")));
+    appends.forEach(
+        subtransaction ->
+            subtransaction.ops().forEach(op -> store.run(new Op.Set(op.key(), LARGE))));
 
     assertThat(votesOn(appends)).contains(Vote.Refused.BUSY);
     assertThat(store.tables.stream().mapToLong(table -> table.bytesRead).sum())
@@ -57,12 +59,12 @@ class SharedMemoryTest {
   @Test
   void theRowsOfAWideAttemptWeighAsMuchAsItsSlots() {
     List<Integer> slots = IntStream.range(0, 256).boxed().toList();
-    Part part = Part.of(new Op.Get(Bytes.of("a")));
+    Subtransaction subtransaction = Subtransaction.of(new Op.Get(Bytes.of("a")));
     assertThat(
             List.of(
-                new Stored.Cast(Stored.Abridged.VOTE, slots),
-                new Stored.Abridged(slots),
-                new Stored.Undecided(null, null, slots, part, null)))
+                new ShardRow.VoteRecord(ShardRow.AbridgedVote.VOTE, slots),
+                new ShardRow.AbridgedVote(slots),
+                new ShardRow.Prepared(null, null, slots, subtransaction, null)))
         .allMatch(row -> row.approximateBytes() >= 2 * slots.size());
   }
 
@@ -77,7 +79,7 @@ class SharedMemoryTest {
   @Test
   void aLeaderThatIsDeposedGivesBackWhatItHeld() {
     store.simulation.poolBytes = 8 << 20;
-    List<Part> parts = onEachShard(5, key -> new Op.Set(key, LARGE)).subList(0, 2);
+    List<Subtransaction> parts = onEachShard(5, key -> new Op.Set(key, LARGE)).subList(0, 2);
     // The second part has no room, so the first stays undecided.
     store.transact(parts, _ -> {});
     store.simulation.runFor(Duration.ofMillis(20));
@@ -85,7 +87,10 @@ class SharedMemoryTest {
 
     for (int shard = 0; shard < parts.size(); shard++) {
       var participant = Shard.at(shard, shard).as(Table.CLIENT);
-      store.simulation.contextOf(participant).send(participant, new Table.Follow(Table.NO_LEADER));
+      store
+          .simulation
+          .contextOf(participant)
+          .send(participant, new Table.BecameFollower(Table.NO_LEADER));
     }
     store.simulation.runFor(Duration.ofMillis(20));
     assertThat(store.simulation.heldBytes).isZero();
@@ -94,9 +99,10 @@ class SharedMemoryTest {
   /** Whether each was served. */
   private List<Boolean> manyWideReads() {
     store.simulation.poolBytes = 16 << 20;
-    List<Part> reads = onEachShard(1, Op.Get::new);
+    List<Subtransaction> reads = onEachShard(1, Op.Get::new);
     var value = Bytes.wrap(new byte[60_000]);
-    reads.forEach(part -> store.run(new Op.Set(part.ops().getFirst().key(), value)));
+    reads.forEach(
+        subtransaction -> store.run(new Op.Set(subtransaction.ops().getFirst().key(), value)));
     var answers = new ArrayList<Boolean>();
     for (int reader = 0; reader < 200; reader++) {
       store.transact(reads, all -> answers.add(all.stream().allMatch(Vote::showsValues)));
@@ -106,14 +112,14 @@ class SharedMemoryTest {
     return answers;
   }
 
-  private List<Vote> votesOn(List<Part> parts) {
+  private List<Vote> votesOn(List<Subtransaction> parts) {
     var votes = new ArrayList<Vote>();
     store.transact(parts, votes::addAll);
     store.simulation.runFor(Duration.ofMillis(500));
     return votes;
   }
 
-  private List<Part> onEachShard(int keys, Function<Bytes, Op> op) {
+  private List<Subtransaction> onEachShard(int keys, Function<Bytes, Op> op) {
     return IntStream.range(0, SHARDS)
         .mapToObj(
             shard ->
@@ -123,7 +129,7 @@ class SharedMemoryTest {
                     .limit(keys)
                     .map(op)
                     .toList())
-        .map(ops -> new Part(Optional.empty(), ops))
+        .map(ops -> new Subtransaction(Optional.empty(), ops))
         .toList();
   }
 }

@@ -4,14 +4,14 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -45,30 +45,38 @@ final class SimulatedStore implements Machine<Object> {
   long longestWaitMicros;
 
   private final ShardMap founding;
-  private final Settings settings;
+  private final ParticipantSettings participantSettings;
   private final Pace pace;
   private ShardMap map;
   private Resharding.Split order;
   private Ref<Resharding.Order> splitter;
   private long splitAtMicros = Long.MAX_VALUE;
-  private final Map<Attempt, Try> tries = new LinkedHashMap<>();
-  private final Map<Attempt, Consumer<Vote>> dated = new HashMap<>();
+  private final Map<AttemptId, Try> tries = new LinkedHashMap<>();
+  private final Map<AttemptId, Consumer<Vote>> dated = new HashMap<>();
   private long attempts;
   private long lagMillis;
 
   /** One attempt or read; a read has no age. */
   private record Try(
-      List<Part> parts, Age age, Map<Integer, Vote> votes, Consumer<List<Vote>> answer) {
-    Try(List<Part> parts, Age age, Consumer<List<Vote>> answer) {
+      List<Subtransaction> parts,
+      TransactionAge age,
+      Map<Integer, Vote> votes,
+      Consumer<List<Vote>> answer) {
+    Try(List<Subtransaction> parts, TransactionAge age, Consumer<List<Vote>> answer) {
       this(parts, age, new LinkedHashMap<>(), answer);
     }
   }
 
-  SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings) {
-    this(shards, cells, settings, Pace.STEADY);
+  SimulatedStore(
+      int shards, Map<Bytes, VersionedValue> cells, ParticipantSettings participantSettings) {
+    this(shards, cells, participantSettings, Pace.STEADY);
   }
 
-  SimulatedStore(int shards, Map<Bytes, Cell> cells, Settings settings, Pace pace) {
+  SimulatedStore(
+      int shards,
+      Map<Bytes, VersionedValue> cells,
+      ParticipantSettings participantSettings,
+      Pace pace) {
     this.pace = pace;
     simulation = new Simulation(pace);
     int follower = Simulation.FIRST_FOLLOWER;
@@ -78,9 +86,10 @@ final class SimulatedStore implements Machine<Object> {
                 .mapToObj(it -> List.of(it, follower, follower + 1))
                 .toList());
     founding = map;
-    this.settings = settings;
-    var own = IntStream.range(0, shards).mapToObj(_ -> new HashMap<Bytes, Cell>()).toList();
-    cells.forEach((key, cell) -> own.get(shardOf(key)).put(key, cell));
+    this.participantSettings = participantSettings;
+    var own =
+        IntStream.range(0, shards).mapToObj(_ -> new HashMap<Bytes, VersionedValue>()).toList();
+    cells.forEach((key, versionedValue) -> own.get(shardOf(key)).put(key, versionedValue));
     for (int shard = 0; shard < shards; shard++) {
       add(shard, Participant.rowsOf(own.get(shard)));
     }
@@ -106,11 +115,11 @@ final class SimulatedStore implements Machine<Object> {
     context()
         .send(
             splitter,
-            new Resharding.CallOff(order.epoch(), order.child().shard(), order.director()));
+            new Resharding.CancelSplit(order.epoch(), order.child().shard(), order.director()));
   }
 
   void callOff(int parent, long epoch, int child) {
-    var order = new Resharding.CallOff(epoch, child, SELF.as(Resharding.DIRECTOR));
+    var order = new Resharding.CancelSplit(epoch, child, SELF.as(Resharding.DIRECTOR));
     context().send(Resharding.at(parent, parent), order);
   }
 
@@ -119,51 +128,58 @@ final class SimulatedStore implements Machine<Object> {
   }
 
   /** A transaction's part for each shard. */
-  List<Part> cut(Optional<Part.Claim> claim, List<Op> ops) {
+  List<Subtransaction> cut(Optional<Subtransaction.IdClaim> claim, List<Op> ops) {
     var byShard = new LinkedHashMap<Integer, List<Op>>();
     int claimant = claim.map(it -> shardOf(it.id())).orElse(-1);
     ops.forEach(op -> byShard.computeIfAbsent(shardOf(op.key()), _ -> new ArrayList<>()).add(op));
     claim.ifPresent(_ -> byShard.putIfAbsent(claimant, List.of()));
-    var parts = new ArrayList<Part>();
-    byShard.forEach((shard, own) -> parts.add(new Part(claim.filter(_ -> shard == claimant), own)));
+    var parts = new ArrayList<Subtransaction>();
+    byShard.forEach(
+        (shard, own) -> parts.add(new Subtransaction(claim.filter(_ -> shard == claimant), own)));
     return parts;
   }
 
   /** Retries conflicts under the same age, and gives the votes of the last attempt. */
-  void transact(List<Part> parts, Consumer<List<Vote>> answer) {
+  void transact(List<Subtransaction> parts, Consumer<List<Vote>> answer) {
     transact(parts, context().clockMillis() + lagMillis, answer);
   }
 
   /** The same for a coordinator with another clock. */
-  void transact(List<Part> parts, long bornMillis, Consumer<List<Vote>> answer) {
-    prepare(new Try(parts, new Age(bornMillis, attempts), timed(answer)));
+  void transact(List<Subtransaction> parts, long bornMillis, Consumer<List<Vote>> answer) {
+    prepare(new Try(parts, new TransactionAge(bornMillis, attempts), timed(answer)));
   }
 
-  void read(Part part, Consumer<List<Vote>> answer) {
-    Attempt attempt = nextAttempt();
-    tries.put(attempt, new Try(List.of(part), null, timed(answer)));
-    send(part.slot(), new Shard.Read(attempt, part, SELF));
+  void read(Subtransaction subtransaction, Consumer<List<Vote>> answer) {
+    AttemptId attemptId = nextAttempt();
+    tries.put(attemptId, new Try(List.of(subtransaction), null, timed(answer)));
+    send(subtransaction.slot(), new Shard.Read(attemptId, subtransaction, SELF));
   }
 
   /** Runs a part by itself, and waits for its vote. */
-  Vote run(Part part) {
+  Vote run(Subtransaction subtransaction) {
     var votes = new ArrayList<Vote>();
-    transact(List.of(part), votes::addAll);
+    transact(List.of(subtransaction), votes::addAll);
     simulation.runFor(Duration.ofMillis(10));
     return votes.getFirst();
   }
 
   Vote run(Op... ops) {
-    return run(Part.of(ops));
+    return run(Subtransaction.of(ops));
   }
 
   /** Delivers a dated part once, under a stamp that no seal has reached, and waits for its vote. */
-  Vote runDated(Part part, long generation) {
+  Vote runDated(Subtransaction subtransaction, long generation) {
     var votes = new ArrayList<Vote>();
-    var attempt = new Attempt(nextAttempt().stamp() + 100, 0, attempts++);
-    var prepare = new Shard.Prepare(attempt, new Age(0, 0), List.of(part.slot()), part, SELF);
-    dated.put(attempt, votes::add);
-    send(part.slot(), new Shard.Dated(prepare, generation));
+    var attemptId = new AttemptId(nextAttempt().stamp() + 100, 0, attempts++);
+    var prepare =
+        new Shard.Prepare(
+            attemptId,
+            new TransactionAge(0, 0),
+            List.of(subtransaction.slot()),
+            subtransaction,
+            SELF);
+    dated.put(attemptId, votes::add);
+    send(subtransaction.slot(), new Shard.PrepareInGeneration(prepare, generation));
     simulation.runFor(Duration.ofMillis(10));
     return votes.getFirst();
   }
@@ -188,12 +204,12 @@ final class SimulatedStore implements Machine<Object> {
   @Override
   public void receive(Object reply, Context context) {
     switch (reply) {
-      case Shard.CitableVote it -> receive(it.voted(), context);
+      case Shard.VotedWithPosition it -> receive(it.voted(), context);
       case Shard.Voted voted when dated.containsKey(voted.attempt()) ->
           dated.remove(voted.attempt()).accept(voted.vote());
-      case Shard.Voted(Attempt attempt, int slot, Vote vote) -> heard(attempt, slot, vote);
+      case Shard.Voted(AttemptId attemptId, int slot, Vote vote) -> heard(attemptId, slot, vote);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
-      case Shard.LatestBirth(long millis) ->
+      case Shard.ClockHint(long millis) ->
           lagMillis = Math.max(lagMillis, millis - context.clockMillis());
       case Resharding.Report report -> {
         reports.add(report);
@@ -203,17 +219,20 @@ final class SimulatedStore implements Machine<Object> {
     }
   }
 
-  private void heard(Attempt attempt, int slot, Vote vote) {
-    Try current = tries.get(attempt);
+  private void heard(AttemptId attemptId, int slot, Vote vote) {
+    Try current = tries.get(attemptId);
     if (current == null) {
       return;
     }
     current.votes().put(slot, vote);
     if (vote instanceof Vote.No || current.votes().size() == current.parts().size()) {
-      tries.remove(attempt);
+      tries.remove(attemptId);
       if (current.parts().size() > 1) {
         boolean commit = current.votes().values().stream().allMatch(Vote.Yes.class::isInstance);
-        current.parts().forEach(part -> send(part.slot(), new Shard.Decide(attempt, commit)));
+        current
+            .parts()
+            .forEach(
+                subtransaction -> send(subtransaction.slot(), new Shard.Decide(attemptId, commit)));
       }
       if (vote == Vote.Refused.CONFLICT) {
         retries++;
@@ -225,9 +244,9 @@ final class SimulatedStore implements Machine<Object> {
   }
 
   private void prepare(Try next) {
-    Attempt attempt = nextAttempt();
-    tries.put(attempt, next);
-    next.parts().forEach(part -> ask(attempt, next, part));
+    AttemptId attemptId = nextAttempt();
+    tries.put(attemptId, next);
+    next.parts().forEach(subtransaction -> ask(attemptId, next, subtransaction));
   }
 
   private void reroute(ShardMap.Range route) {
@@ -236,19 +255,19 @@ final class SimulatedStore implements Machine<Object> {
     }
     map = map.with(route);
     tries.forEach(
-        (attempt, current) ->
+        (attemptId, current) ->
             current.parts().stream()
-                .filter(part -> route.slots().contains(part.slot()))
-                .forEach(part -> ask(attempt, current, part)));
+                .filter(subtransaction -> route.slots().contains(subtransaction.slot()))
+                .forEach(subtransaction -> ask(attemptId, current, subtransaction)));
   }
 
-  private void ask(Attempt attempt, Try current, Part part) {
-    List<Integer> slots = current.parts().stream().map(Part::slot).toList();
+  private void ask(AttemptId attemptId, Try current, Subtransaction subtransaction) {
+    List<Integer> slots = current.parts().stream().map(Subtransaction::slot).toList();
     send(
-        part.slot(),
+        subtransaction.slot(),
         current.age() == null
-            ? new Shard.Read(attempt, part, SELF)
-            : new Shard.Prepare(attempt, current.age(), slots, part, SELF));
+            ? new Shard.Read(attemptId, subtransaction, SELF)
+            : new Shard.Prepare(attemptId, current.age(), slots, subtransaction, SELF));
   }
 
   private Consumer<List<Vote>> timed(Consumer<List<Vote>> answer) {
@@ -265,11 +284,12 @@ final class SimulatedStore implements Machine<Object> {
     Ref<?> address = Shard.at(shard, shard);
     tables.add(new SteadyTable(rows, pace, shard));
     simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
-    simulation.add(new Participant(founding, shard, settings), address, Participant.INTERFACES);
+    simulation.add(
+        new Participant(founding, shard, participantSettings), address, Participant.INTERFACES);
   }
 
-  private Attempt nextAttempt() {
-    return new Attempt(context().clockMillis() / 1_000, 0, attempts++);
+  private AttemptId nextAttempt() {
+    return new AttemptId(context().clockMillis() / 1_000, 0, attempts++);
   }
 
   private void send(int slot, Shard.Request request) {

@@ -5,7 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.shard.Vouching;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,7 +74,10 @@ final class Simulation {
 
   @SuppressWarnings("unchecked") // It is sent only its own messages.
   void addNotary(int node) {
-    add((Machine<Object>) (Machine<?>) new Notary(), Vouching.NOTARY.at(node), Notary.INTERFACES);
+    add(
+        (Machine<Object>) (Machine<?>) new RecoveryPointFetcher(),
+        RecoveryPointCheck.NOTARY.at(node),
+        RecoveryPointFetcher.INTERFACES);
   }
 
   Context contextOf(Ref<?> address) {

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** How long a split holds requests up, and how much it has in hand. The time is virtual. */
 class SplitTest {
-  private static final Settings SETTINGS = Settings.production(Duration.ofHours(1));
+  private static final ParticipantSettings SETTINGS =
+      ParticipantSettings.production(Duration.ofHours(1));
   private static final int MIDDLE = Slots.COUNT / 2;
   private static final Bytes MEBIBYTE = Bytes.wrap(new byte[(1 << 20) - 100]);
 
@@ -52,8 +53,9 @@ class SplitTest {
 
   @Test
   void aLargeShardServesWhileItIsCopiedAndPausesForThreeCommits() {
-    var cells = new HashMap<Bytes, Cell>();
-    IntStream.range(0, 200_000).forEach(it -> cells.put(key(it), Cell.ABSENT.holding(key(it))));
+    var cells = new HashMap<Bytes, VersionedValue>();
+    IntStream.range(0, 200_000)
+        .forEach(it -> cells.put(key(it), VersionedValue.ABSENT.holding(key(it))));
     var store = new SimulatedStore(1, cells, SETTINGS);
     // Half of these keys are new, so the count has to follow them.
     int answered = write(store, 20_000, 10_000, it -> new Op.Set(key(20 * it), key(it)));
@@ -81,7 +83,8 @@ class SplitTest {
     var store = new SimulatedStore(1, Map.of(), SETTINGS);
     store.run(new Op.Set(key(0), MEBIBYTE));
     for (long micros = 0; micros < 1_000_000; micros += 250) {
-      store.simulation.after(micros, () -> store.read(Part.of(new Op.Get(key(0))), _ -> {}));
+      store.simulation.after(
+          micros, () -> store.read(Subtransaction.of(new Op.Get(key(0))), _ -> {}));
     }
     store.simulation.after(100_000, () -> store.split(MIDDLE));
     store.simulation.runFor(Duration.ofSeconds(2));
@@ -112,17 +115,22 @@ class SplitTest {
     simulation.add(new SteadyTable(Map.of()), Table.REPLICA.at(2, "1"), List.of(Table.REPLICA));
     simulation.add((_, _) -> {}, Shard.CLIENT.at(9), List.of(Shard.CLIENT));
     Context outside = simulation.contextOf(Shard.CLIENT.at(9));
-    Part part = Part.of(new Op.Add(Bytes.of("b"), 1));
-    List<Integer> slots = List.of(part.slot(), MIDDLE);
+    Subtransaction subtransaction = Subtransaction.of(new Op.Add(Bytes.of("b"), 1));
+    List<Integer> slots = List.of(subtransaction.slot(), MIDDLE);
 
     outside.send(
         Shard.at(0, 0),
-        new Shard.Prepare(new Attempt(0, 0, 0), new Age(0, 0), slots, part, Shard.CLIENT.at(9)));
+        new Shard.Prepare(
+            new AttemptId(0, 0, 0),
+            new TransactionAge(0, 0),
+            slots,
+            subtransaction,
+            Shard.CLIENT.at(9)));
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(inDoubt.status().inDoubt()).isOne();
 
     var moved = new ShardMap.Owner(1, List.of(2), 1);
-    outside.send(Resharding.at(1, 1), new Resharding.Chart(founding.with(moved)));
+    outside.send(Resharding.at(1, 1), new Resharding.ShardMapUpdate(founding.with(moved)));
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(inDoubt.status().undecided()).isZero();
   }
@@ -131,7 +139,7 @@ class SplitTest {
   private static int write(SimulatedStore store, int count, int perSecond, IntFunction<Op> op) {
     var votes = new ArrayList<Vote>();
     for (int number = 0; number < count; number++) {
-      List<Part> parts = List.of(Part.of(op.apply(number)));
+      List<Subtransaction> parts = List.of(Subtransaction.of(op.apply(number)));
       store.simulation.after(
           number * 1_000_000L / perSecond, () -> store.transact(parts, votes::addAll));
     }
@@ -141,11 +149,11 @@ class SplitTest {
   }
 
   private static long census(SteadyTable table) {
-    return ((Stored.Census) table.rows.get(RowKeys.CENSUS)).keys();
+    return ((ShardRow.KeyCount) table.rows.get(RowKeys.CENSUS)).keys();
   }
 
   private static long keysIn(SteadyTable table) {
-    return table.rows.values().stream().filter(Stored.Data.class::isInstance).count();
+    return table.rows.values().stream().filter(ShardRow.Data.class::isInstance).count();
   }
 
   private static Bytes key(int number) {

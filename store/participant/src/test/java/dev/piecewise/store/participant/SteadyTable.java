@@ -4,8 +4,8 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
-import dev.piecewise.store.contracts.log.Citation;
-import dev.piecewise.store.contracts.table.Sizes;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -41,7 +41,7 @@ final class SteadyTable implements Machine<Object> {
   long forcedAt;
 
   /** If set, other shards may cite it, as a log of this origin. */
-  Citation origin;
+  LogDependency origin;
 
   /** While set, it commits nothing. */
   boolean stalled;
@@ -66,7 +66,7 @@ final class SteadyTable implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-    reply(new Table.Lead(1), context);
+    reply(new Table.BecameLeader(1), context);
     if (rows.containsKey(Table.TORN)) {
       reply(new Table.Torn(1), context);
     }
@@ -78,19 +78,21 @@ final class SteadyTable implements Machine<Object> {
     uncommitted.forEach(write -> context.cancel(write.number()));
     uncommitted.clear();
     ripe.clear();
-    reply(new Table.Lead(++reign), context);
+    reply(new Table.BecameLeader(++reign), context);
     if (rows.containsKey(Table.TORN)) {
       reply(new Table.Torn(reign), context);
     }
     if (forcedAt != 0) {
-      reply(new Table.Begins(new Citation(0, 1, 1, 1, 1), List.of(), forcedAt), context);
+      reply(
+          new Table.LeadershipStart(new LogDependency(0, 1, 1, 1, 1), List.of(), forcedAt),
+          context);
     }
     tellOrigin(context);
   }
 
   private void tellOrigin(Context context) {
     if (origin != null) {
-      reply(new Table.Begins(origin.at(reign, writes), List.of(), 0), context);
+      reply(new Table.LeadershipStart(origin.at(reign, writes), List.of(), 0), context);
     }
   }
 
@@ -98,8 +100,8 @@ final class SteadyTable implements Machine<Object> {
   public void receive(Object request, Context context) {
     switch (request) {
       case Table.Request stale when stale.reign() != reign -> {}
-      case Table.Cite _ -> {}
-      case Table.KeepLead(_, boolean keep) -> leadKept.add(keep);
+      case Table.DependOn _ -> {}
+      case Table.KeepLeadership(_, boolean keep) -> leadKept.add(keep);
       case Table.Write _ when stalled -> {}
       case Table.Write write -> {
         uncommitted.add(write);
@@ -107,8 +109,8 @@ final class SteadyTable implements Machine<Object> {
             write.number(), Duration.of(pace.commit(random) + pauseMicros, ChronoUnit.MICROS));
         pauseMicros = 0;
       }
-      case Table.Confirm confirm ->
-          context.setTimer(confirm, Duration.of(pace.confirmation(), ChronoUnit.MICROS));
+      case Table.ConfirmLeadership confirmLeadership ->
+          context.setTimer(confirmLeadership, Duration.of(pace.confirmation(), ChronoUnit.MICROS));
       case Table.Read read ->
           answer(read, read.keys().stream().filter(rows::containsKey).toList(), context);
       case Table.Scan scan -> {
@@ -119,7 +121,7 @@ final class SteadyTable implements Machine<Object> {
             break;
           }
           keys.add(row.getKey());
-          bytes += Sizes.of(row.getKey(), row.getValue());
+          bytes += SizeEstimates.of(row.getKey(), row.getValue());
         }
         answer(scan, keys, context);
       }
@@ -137,8 +139,10 @@ final class SteadyTable implements Machine<Object> {
         write.changes().forEach(this::apply);
         reply(new Table.Written(reign, write.number()), context);
       }
-    } else if (((Table.Confirm) request).reign() == reign) {
-      reply(new Table.Confirmed(reign, ((Table.Confirm) request).number()), context);
+    } else if (((Table.ConfirmLeadership) request).reign() == reign) {
+      reply(
+          new Table.LeadershipConfirmed(reign, ((Table.ConfirmLeadership) request).number()),
+          context);
     }
   }
 
@@ -152,7 +156,7 @@ final class SteadyTable implements Machine<Object> {
 
   private void answer(Table.Query query, List<Bytes> keys, Context context) {
     var found = keys.stream().map(key -> new Disk.Row(key, rows.get(key))).toList();
-    long bytes = found.stream().mapToLong(row -> ((Stored) row.value()).approximateBytes()).sum();
+    long bytes = found.stream().mapToLong(row -> ((ShardRow) row.value()).approximateBytes()).sum();
     bytesRead += bytes;
     mostBytesInAnswer = Math.max(mostBytesInAnswer, bytes);
     reply(new Table.Rows(reign, query.id(), found), context);

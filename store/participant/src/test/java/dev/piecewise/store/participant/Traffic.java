@@ -2,9 +2,9 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +94,7 @@ final class Traffic {
     ledger.offer(
         perSecond,
         answer -> {
-          Part increment = Part.of(new Op.Increment(ledger.draw(), 0));
+          Subtransaction increment = Subtransaction.of(new Op.Increment(ledger.draw(), 0));
           store.transact(List.of(increment), timed(answer, OTHERS, List.of()));
         });
   }
@@ -108,16 +108,16 @@ final class Traffic {
 
   private void watch(Bytes key, Consumer<List<Vote>> answer) {
     store.read(
-        Part.of(new Op.Version(key), new Op.Get(key)),
+        Subtransaction.of(new Op.Version(key), new Op.Get(key)),
         seen -> {
-          if (!(seen.getFirst() instanceof Vote.Yes(List<Result> results))) {
+          if (!(seen.getFirst() instanceof Vote.Yes(List<OpResult> results))) {
             answer.accept(seen);
             return;
           }
           List<Op> ops =
               List.of(
-                  new Op.IfVersion(key, ((Result.Count) results.getFirst()).number()),
-                  new Op.Set(key, ((Result.Value) results.getLast()).value().orElseThrow()),
+                  new Op.IfVersion(key, ((OpResult.Count) results.getFirst()).number()),
+                  new Op.Set(key, ((OpResult.Value) results.getLast()).value().orElseThrow()),
                   new Op.Add(ledger.draw(), 0));
           store.transact(
               store.cut(Optional.empty(), ops),
@@ -126,7 +126,7 @@ final class Traffic {
   }
 
   private void read(Bytes key, String kind, Consumer<List<Vote>> answer) {
-    store.read(Part.of(new Op.Get(key)), timed(answer, kind, List.of(key)));
+    store.read(Subtransaction.of(new Op.Get(key)), timed(answer, kind, List.of(key)));
   }
 
   /** A transfer with an id and a journal entry. A decline takes a second round, to be recorded. */
@@ -140,7 +140,7 @@ final class Traffic {
     ops.add(new Op.Set(Bytes.of("j:{").concat(id).concat(Bytes.of("}")), ENTRY));
     Consumer<List<Vote>> timed = timed(answer, TRANSFERS, pair);
     store.transact(
-        store.cut(claim(id, Outcome.COMMITTED), ops),
+        store.cut(claim(id, RecordedOutcome.COMMITTED), ops),
         votes ->
             unlessDeclined(
                 votes, timed, () -> store.transact(store.cut(claim(id, 0), List.of()), timed)));
@@ -156,9 +156,10 @@ final class Traffic {
     }
   }
 
-  private static Optional<Part.Claim> claim(Bytes id, int declinedAt) {
+  private static Optional<Subtransaction.IdClaim> claim(Bytes id, int declinedAt) {
     return Optional.of(
-        new Part.Claim(id, new Outcome(Bytes.EMPTY, Outcome.NO_DEADLINE, declinedAt)));
+        new Subtransaction.IdClaim(
+            id, new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, declinedAt)));
   }
 
   private Consumer<List<Vote>> timed(Consumer<List<Vote>> answer, String kind, List<Bytes> keys) {

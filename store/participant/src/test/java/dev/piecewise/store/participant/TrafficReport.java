@@ -92,7 +92,7 @@ class TrafficReport {
             ledger.store.retries,
             simulation.remoteMessages,
             simulation.sent(Table.Write.class),
-            simulation.sent(Table.Confirm.class))
+            simulation.sent(Table.ConfirmLeadership.class))
         .forEach(count -> row.append(cell(100.0 * count / ledger.offered)));
     return row.toString();
   }

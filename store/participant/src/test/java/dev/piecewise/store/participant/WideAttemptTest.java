@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,9 +27,9 @@ class WideAttemptTest {
   private static final int QUESTIONS = SHARDS * (SHARDS - 1);
 
   private final SimulatedStore store =
-      new SimulatedStore(SHARDS, Map.of(), Settings.production(Duration.ofHours(1)));
+      new SimulatedStore(SHARDS, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
   private final Simulation simulation = store.simulation;
-  private final List<Part> parts =
+  private final List<Subtransaction> parts =
       store.cut(
           Optional.empty(),
           IntStream.range(0, 2_000).<Op>mapToObj(it -> new Op.Get(Bytes.of("k" + it))).toList());
@@ -38,7 +38,7 @@ class WideAttemptTest {
   void itsPartsWaitLongerBeforeTheyAllAskEachOther() {
     prepare();
     simulation.runFor(Duration.ofSeconds(2));
-    assertThat(simulation.sent(Fellow.Resolve.class)).isZero();
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).isZero();
 
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(simulation.marked("resolved to commit")).isEqualTo(SHARDS);
@@ -52,19 +52,19 @@ class WideAttemptTest {
       }
     }
     prepare();
-    for (int step = 0; step < 300 && simulation.sent(Fellow.Resolve.class) == 0; step++) {
+    for (int step = 0; step < 300 && simulation.sent(PeerShard.QueryVote.class) == 0; step++) {
       simulation.runFor(Duration.ofMillis(10));
     }
     simulation.runFor(Duration.ofMillis(200));
     // Each question goes to three replicas.
-    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).isEqualTo(3 * QUESTIONS);
   }
 
   @Test
   void newLeadersAskAboutOneWideAttemptAtATime() {
     leaveFiveToNewLeaders(true);
 
-    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(3 * QUESTIONS);
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).isEqualTo(3 * QUESTIONS);
     simulation.cutLinks.clear();
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
@@ -72,10 +72,10 @@ class WideAttemptTest {
 
   @Test
   void andAboutTheNextAsSoonAsThatIsDecided() {
-    var askedAbout = new HashMap<Ref<?>, Set<Attempt>>();
+    var askedAbout = new HashMap<Ref<?>, Set<AttemptId>>();
     simulation.onlooker =
         (shard, message) -> {
-          if (message instanceof Fellow.Resolve question
+          if (message instanceof PeerShard.QueryVote question
               && askedAbout.computeIfAbsent(shard, _ -> new HashSet<>()).add(question.attempt())) {
             assertThat(simulation.markedBy(shard, "resolved to commit"))
                 .as("the earlier attempts that %s has decided", shard)
@@ -85,13 +85,13 @@ class WideAttemptTest {
     leaveFiveToNewLeaders(false);
 
     assertThat(askedAbout).hasSize(SHARDS);
-    assertThat(simulation.sent(Fellow.Resolve.class)).isEqualTo(5 * 3 * QUESTIONS);
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).isEqualTo(5 * 3 * QUESTIONS);
     assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
   }
 
   private void leaveFiveToNewLeaders(boolean cutOff) {
     for (int number = 0; number < 5; number++) {
-      prepare(new Attempt(0, 0, number));
+      prepare(new AttemptId(0, 0, number));
     }
     simulation.runFor(Duration.ofMillis(500));
     for (int shard = 0; shard < SHARDS; shard++) {
@@ -105,15 +105,17 @@ class WideAttemptTest {
   }
 
   private void prepare() {
-    prepare(new Attempt(0, 0, 0));
+    prepare(new AttemptId(0, 0, 0));
   }
 
-  private void prepare(Attempt attempt) {
+  private void prepare(AttemptId attemptId) {
     assertThat(parts).hasSize(SHARDS);
-    List<Integer> slots = parts.stream().map(Part::slot).toList();
-    for (Part part : parts) {
-      int shard = store.shardOf(part.ops().getFirst().key());
-      var prepare = new Shard.Prepare(attempt, new Age(0, 0), slots, part, SimulatedStore.SELF);
+    List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();
+    for (Subtransaction subtransaction : parts) {
+      int shard = store.shardOf(subtransaction.ops().getFirst().key());
+      var prepare =
+          new Shard.Prepare(
+              attemptId, new TransactionAge(0, 0), slots, subtransaction, SimulatedStore.SELF);
       simulation.contextOf(SimulatedStore.SELF).send(Shard.at(shard, shard), prepare);
     }
   }

@@ -1,7 +1,7 @@
 package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
 import java.util.TreeMap;
@@ -18,8 +18,8 @@ final class TaskMonitor {
   /** For this many repair times, a node that a leader could not reach is a last resort. */
   private static final int SHUNNED_FOR = 10;
 
-  private final Register register;
-  private final Roll roll;
+  private final TopologyStore topologyStore;
+  private final NodeLiveness nodeLiveness;
   private final int patienceTicks;
   private final int repairTicks;
 
@@ -35,15 +35,16 @@ final class TaskMonitor {
   /** By node, the ticks for which it is still shunned. */
   private final TreeMap<Integer, Long> shunned = new TreeMap<>();
 
-  TaskMonitor(Register register, Roll roll, PlacementSettings.Patience patience) {
-    this.register = register;
-    this.roll = roll;
+  TaskMonitor(
+      TopologyStore topologyStore, NodeLiveness nodeLiveness, PlacementSettings.Patience patience) {
+    this.topologyStore = topologyStore;
+    this.nodeLiveness = nodeLiveness;
     patienceTicks = patience.down();
     repairTicks = patience.dead();
   }
 
   /** The groups of the draft that have a task which is not stalled. */
-  List<Group> active() {
+  List<ReplicaGroup> active() {
     return tasks().stream().filter(task -> !isStalled(task)).toList();
   }
 
@@ -55,12 +56,12 @@ final class TaskMonitor {
         .filter(this::isTooLateToCallOff)
         .map(this::shardOf)
         .filter(parent -> parent.task().isEmpty())
-        .map(Group::id)
+        .map(ReplicaGroup::id)
         .toList();
   }
 
   /** Whether the leader of this move's shard has not reached a newcomer for the repair time. */
-  boolean hasAnUnreachedNewcomer(Group move) {
+  boolean hasAnUnreachedNewcomer(ReplicaGroup move) {
     return unechoed.containsKey(move.epoch())
         && unechoed.get(move.epoch()).values().stream().anyMatch(count -> count > repairTicks);
   }
@@ -69,30 +70,31 @@ final class TaskMonitor {
     return shunned.containsKey(node);
   }
 
-  private boolean isStalled(Group task) {
+  private boolean isStalled(ReplicaGroup task) {
     return silenceOf(task) > patienceTicks || isTooLateToCallOff(task);
   }
 
-  private boolean isTooLateToCallOff(Group task) {
+  private boolean isTooLateToCallOff(ReplicaGroup task) {
     return calledOff.getOrDefault(task.epoch(), 0) > patienceTicks;
   }
 
   /** Probes the shard of each task that has lasted a whole tick. Only a leader answers. */
   void tick(Context context) {
-    List<Group> tasks = tasks();
-    silence.keySet().retainAll(tasks.stream().map(Group::epoch).toList());
+    List<ReplicaGroup> tasks = tasks();
+    silence.keySet().retainAll(tasks.stream().map(ReplicaGroup::epoch).toList());
     calledOff.keySet().retainAll(silence.keySet());
     unechoed.keySet().retainAll(silence.keySet());
     shunned.replaceAll((_, ticks) -> ticks - 1);
     shunned.values().removeIf(ticks -> ticks <= 0);
-    for (Group task : tasks) {
-      if (task.task().orElseThrow() instanceof Group.Receiving && roll.hasLostANode(task)) {
+    for (ReplicaGroup task : tasks) {
+      if (task.task().orElseThrow() instanceof ReplicaGroup.Receiving
+          && nodeLiveness.hasLostANode(task)) {
         calledOff.merge(task.epoch(), 1, (ticks, _) -> Math.min(ticks, patienceTicks) + 1);
       }
-      Group shard = shardOf(task);
+      ReplicaGroup shard = shardOf(task);
       // An answer from a child that is being founded would mean that its founding is over.
       if (silence.containsKey(task.epoch()) && shard.share().isPresent()) {
-        var probe = new Resharding.Weigh(context.self(Resharding.DIRECTOR));
+        var probe = new Resharding.QuerySize(context.self(Resharding.DIRECTOR));
         shard.hosts().forEach(node -> context.send(Resharding.at(node, shard.id()), probe));
       }
       silence.put(task.epoch(), Math.min(silenceOf(task), patienceTicks) + 1);
@@ -100,43 +102,47 @@ final class TaskMonitor {
   }
 
   /** A leader whose followers' disks hang still answers, so their nodes must seem well too. */
-  void hear(Resharding.Weight answer, Context context) {
-    for (Group task : tasks()) {
-      Group shard = shardOf(task);
-      if (shard.id() == answer.shard() && roll.mayAgree(shard.members())) {
+  void hear(Resharding.SizeReport answer, Context context) {
+    for (ReplicaGroup task : tasks()) {
+      ReplicaGroup shard = shardOf(task);
+      if (shard.id() == answer.shard() && nodeLiveness.mayAgree(shard.members())) {
         silence.replace(task.epoch(), 0);
         task.newcomers().forEach(node -> probe(task.epoch(), answer.leader(), node, context));
       }
     }
   }
 
-  void hear(Post.Echo echo) {
-    if (unechoed.containsKey(echo.move())) {
-      unechoed.get(echo.move()).remove(echo.newcomer());
+  void hear(DirectoryProtocol.ReachabilityProbe reachabilityProbe) {
+    if (unechoed.containsKey(reachabilityProbe.move())) {
+      unechoed.get(reachabilityProbe.move()).remove(reachabilityProbe.newcomer());
     }
   }
 
   private void probe(long move, int leader, int newcomer, Context context) {
     var counts = unechoed.computeIfAbsent(move, _ -> new TreeMap<>());
     if (counts.merge(newcomer, 1, (count, _) -> Math.min(count, repairTicks) + 1) > repairTicks
-        && roll.isUp(newcomer)) {
+        && nodeLiveness.isUp(newcomer)) {
       shunned.put(newcomer, (long) SHUNNED_FOR * repairTicks);
     }
-    context.send(Post.HOST.at(leader), new Post.Echo(move, newcomer, List.of(newcomer, leader)));
+    context.send(
+        DirectoryProtocol.HOST.at(leader),
+        new DirectoryProtocol.ReachabilityProbe(move, newcomer, List.of(newcomer, leader)));
   }
 
-  private List<Group> tasks() {
-    return register.draft().groups().stream().filter(group -> group.task().isPresent()).toList();
+  private List<ReplicaGroup> tasks() {
+    return topologyStore.draft().groups().stream()
+        .filter(replicaGroup -> replicaGroup.task().isPresent())
+        .toList();
   }
 
   /** The group that has to do a task's work. */
-  private Group shardOf(Group task) {
-    return task.task().orElseThrow() instanceof Group.Receiving split
-        ? register.draft().group(split.parent()).orElseThrow()
+  private ReplicaGroup shardOf(ReplicaGroup task) {
+    return task.task().orElseThrow() instanceof ReplicaGroup.Receiving split
+        ? topologyStore.draft().group(split.parent()).orElseThrow()
         : task;
   }
 
-  private int silenceOf(Group task) {
+  private int silenceOf(ReplicaGroup task) {
     return silence.getOrDefault(task.epoch(), 0);
   }
 }

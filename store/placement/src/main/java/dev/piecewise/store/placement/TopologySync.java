@@ -1,9 +1,9 @@
 package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member;
-import dev.piecewise.store.contracts.placement.Member.Presence;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterMember.Presence;
+import dev.piecewise.store.contracts.placement.Topology;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * answer too. Only nodes of the same founding can.
  */
 final class TopologySync {
-  private final Chart seed;
+  private final Topology seed;
   private final int self;
   private final boolean foundingConfirmed;
 
@@ -46,7 +46,7 @@ final class TopologySync {
   private int ticksLeft;
 
   /** The seed may name nodes that joined after the stored topology was written. */
-  TopologySync(Chart seed, int self, int leastTicks, boolean foundingConfirmed) {
+  TopologySync(Topology seed, int self, int leastTicks, boolean foundingConfirmed) {
     this.foundingConfirmed = foundingConfirmed;
     ticksLeft = leastTicks;
     this.seed = seed;
@@ -59,32 +59,35 @@ final class TopologySync {
     askedBack.clear();
   }
 
-  void askAll(Chart chart, Context context) {
-    awaited(chart).forEach(node -> ask(node, younger.contains(node) ? Chart.NONE : chart, context));
+  void askAll(Topology topology, Context context) {
+    awaited(topology)
+        .forEach(node -> ask(node, younger.contains(node) ? Topology.NONE : topology, context));
   }
 
   /** A node that asks has probably just started, and so missed the question. */
-  void askBack(int node, Chart chart, Context context) {
+  void askBack(int node, Topology topology, Context context) {
     if (!done.contains(node) && askedBack.add(node)) {
-      ask(node, chart, context);
+      ask(node, topology, context);
     }
   }
 
-  static void ask(int node, Chart chart, Context context) {
-    var query = new Post.Query(context.self().node(), chart.epoch(), context.incarnation());
-    context.send(Post.HOST.at(node), query);
+  static void ask(int node, Topology topology, Context context) {
+    var topologyQuery =
+        new DirectoryProtocol.TopologyQuery(
+            context.self().node(), topology.epoch(), context.incarnation());
+    context.send(DirectoryProtocol.HOST.at(node), topologyQuery);
   }
 
   void stopWaitingFor(int node) {
     done.add(node);
   }
 
-  boolean isComplete(Chart chart) {
-    int mayBeSilent = isASoleMember(chart) ? 0 : 1;
+  boolean isComplete(Topology topology) {
+    int mayBeSilent = isASoleMember(topology) ? 0 : 1;
     return ticksLeft == 0
-        && !chart.equals(Chart.NONE)
-        && !mayBeForeign(chart)
-        && awaited(chart).size() <= mayBeSilent;
+        && !topology.equals(Topology.NONE)
+        && !mayBeForeign(topology)
+        && awaited(topology).size() <= mayBeSilent;
   }
 
   /**
@@ -121,39 +124,44 @@ final class TopologySync {
     return ticksLeft == 0
         && nodes > 1
         && seed.members().stream().allMatch(node -> node.id() == self || blank.contains(node.id()))
-        && seed.groups().stream().allMatch(group -> group.members().size() == nodes);
+        && seed.groups().stream().allMatch(replicaGroup -> replicaGroup.members().size() == nodes);
   }
 
-  private boolean mayBeForeign(Chart chart) {
-    List<Integer> nodes = chart.remaining(seed.members().stream().map(Member::id).toList());
+  private boolean mayBeForeign(Topology topology) {
+    List<Integer> nodes =
+        topology.remaining(seed.members().stream().map(ClusterMember::id).toList());
     return !foundingConfirmed && 2 * nodes.stream().filter(done::contains).count() < nodes.size();
   }
 
-  /** The directory's nodes speak for the absent, if no other is silent: see {@link Absences}. */
-  private boolean mayDoWithout(List<Integer> silent, Chart chart) {
-    return !mayBeForeign(chart)
-        && !isASoleMember(chart)
+  /**
+   * The directory's nodes speak for the absent, if no other is silent: see {@link
+   * AbsentNodeTracker}.
+   */
+  private boolean mayDoWithout(List<Integer> silent, Topology topology) {
+    return !mayBeForeign(topology)
+        && !isASoleMember(topology)
         && silent.stream()
-            .map(chart::member)
+            .map(topology::member)
             .allMatch(node -> node.filter(it -> it.presence() == Presence.ABSENT).isPresent());
   }
 
-  private boolean isASoleMember(Chart chart) {
-    return chart.groups().stream()
-        .anyMatch(group -> chart.remaining(group.members()).equals(List.of(self)));
+  private boolean isASoleMember(Topology topology) {
+    return topology.groups().stream()
+        .anyMatch(replicaGroup -> topology.remaining(replicaGroup.members()).equals(List.of(self)));
   }
 
-  List<Integer> awaited(Chart chart) {
-    List<Integer> silent = silent(chart);
-    return mayDoWithout(silent, chart) ? List.of() : silent;
+  List<Integer> awaited(Topology topology) {
+    List<Integer> silent = silent(topology);
+    return mayDoWithout(silent, topology) ? List.of() : silent;
   }
 
-  private List<Integer> silent(Chart chart) {
+  private List<Integer> silent(Topology topology) {
     return Stream.concat(
-            chart.members().stream(), seed.members().stream().skip(chart.members().size()))
-        .filter(node -> node.role() != Member.Role.COORDINATOR_ONLY || mayBeForeign(chart))
-        .filter(node -> node.role() != Member.Role.REMOVED)
-        .map(Member::id)
+            topology.members().stream(), seed.members().stream().skip(topology.members().size()))
+        .filter(
+            node -> node.role() != ClusterMember.Role.COORDINATOR_ONLY || mayBeForeign(topology))
+        .filter(node -> node.role() != ClusterMember.Role.REMOVED)
+        .map(ClusterMember::id)
         .filter(node -> !done.contains(node))
         .toList();
   }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.log.Origin;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Member;
-import dev.piecewise.store.contracts.placement.Tenancy;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -28,51 +28,60 @@ class AbandonedChartTest {
   private static final int SELF = 2;
   private static final int CHILD = 1;
   private static final long INCARNATION = 1;
-  private static final Chart MONDAY =
-      Chart.founding(
+  private static final Topology MONDAY =
+      Topology.founding(
           ALL.stream().map(AbandonedChartTest::member).toList(), ALL, ShardMap.even(List.of(ALL)));
-  private static final Eras WEDNESDAY =
-      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 7, 0, false), ALL.size(), false)));
-  private static final Eras TUESDAY =
-      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 6, 0, false), 4, false)));
-  private static final Eras RECOVERED =
-      new Eras(List.of(new Eras.Era(new Origin(5, 0, 0, 8, 0, true), ALL.size(), true)));
+  private static final TopologyTimelines WEDNESDAY =
+      new TopologyTimelines(
+          List.of(
+              new TopologyTimelines.TimelineId(
+                  new RecoveryPoint(5, 0, 0, 7, 0, false), ALL.size(), false)));
+  private static final TopologyTimelines TUESDAY =
+      new TopologyTimelines(
+          List.of(
+              new TopologyTimelines.TimelineId(new RecoveryPoint(5, 0, 0, 6, 0, false), 4, false)));
+  private static final TopologyTimelines RECOVERED =
+      new TopologyTimelines(
+          List.of(
+              new TopologyTimelines.TimelineId(
+                  new RecoveryPoint(5, 0, 0, 8, 0, true), ALL.size(), true)));
 
   private final Map<Object, Object> lastSent = new HashMap<>();
-  private final TreeMap<Bytes, Object> rows = new TreeMap<>(Host.foundingRows(split(100), SELF));
+  private final TreeMap<Bytes, Object> rows =
+      new TreeMap<>(NodeAgent.foundingRows(split(100), SELF));
   private final List<Object> toldToChild = new ArrayList<>();
   private final Context context = context();
-  private Host host;
+  private NodeAgent nodeAgent;
   private Object tick;
 
   @Test
   void aChartWithTheSameEpochsAndNodesIsReplacedToo() {
     restartAfterHearing(split(200));
-    assertThat(host.status().chart()).isEqualTo(split(200));
+    assertThat(nodeAgent.status().chart()).isEqualTo(split(200));
   }
 
   @Test
   void aChildIsNotFoundedOnTheReplicaOfAnotherWithItsId() {
-    Group child = Group.unborn(CHILD, ALL, new Group.Founding(0, 200));
-    restartAfterHearing(MONDAY.with(new Chart(1, List.of(), List.of(child.inEpoch(1)))));
-    assertThat(toldToChild).contains(new Tenancy.Leave(true));
-    assertThat(toldToChild).doesNotContain(new Tenancy.Found(ALL));
+    ReplicaGroup child = ReplicaGroup.unborn(CHILD, ALL, new ReplicaGroup.Bootstrapping(0, 200));
+    restartAfterHearing(MONDAY.with(new Topology(1, List.of(), List.of(child.inEpoch(1)))));
+    assertThat(toldToChild).contains(new ReplicaLifecycle.Leave(true));
+    assertThat(toldToChild).doesNotContain(new ReplicaLifecycle.Bootstrap(ALL));
 
-    host.receive(new Tenancy.Left(CHILD), context);
-    assertThat(toldToChild).contains(new Tenancy.Found(ALL));
+    nodeAgent.receive(new ReplicaLifecycle.Left(CHILD), context);
+    assertThat(toldToChild).contains(new ReplicaLifecycle.Bootstrap(ALL));
 
     start();
-    assertThat(toldToChild).doesNotContain(new Tenancy.Leave(true));
+    assertThat(toldToChild).doesNotContain(new ReplicaLifecycle.Leave(true));
   }
 
   @Test
   void aDirectoryThatARecoveryHasLeftBehindIsNotBelieved() {
     int joinedOnTuesday = ALL.size();
-    Chart recovered = recoverOnMonday();
+    Topology recovered = recoverOnMonday();
 
     hearFromTuesday(joinedOnTuesday, split(200));
 
-    assertThat(host.status().chart()).isEqualTo(recovered);
+    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
     assertThat(recovered.isOutsider(joinedOnTuesday)).isTrue();
     assertThat(MONDAY.isOutsider(joinedOnTuesday)).as("it may just have joined").isFalse();
   }
@@ -80,24 +89,27 @@ class AbandonedChartTest {
   /** The survivors had a quorum, so that no log was forced. */
   @Test
   void norIsANodeThatItDeclaredLost() {
-    var lost = new Member(1, Chart.EPOCHS_SKIPPED, member(1).addresses(), Member.Role.REMOVED);
-    Chart recovered = recoverOnMonday(lost, WEDNESDAY);
+    var lost =
+        new ClusterMember(
+            1, Topology.EPOCHS_SKIPPED, member(1).addresses(), ClusterMember.Role.REMOVED);
+    Topology recovered = recoverOnMonday(lost, WEDNESDAY);
 
     hearFromTuesday(1, split(200));
 
-    assertThat(host.status().chart()).isEqualTo(recovered);
+    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
   }
 
   @Test
   void norOneWhoseIdHasGoneToAnother() {
-    var addresses = new Member.Addresses("new client", "new peer");
-    var replacement = new Member(3, Chart.EPOCHS_SKIPPED, addresses, Member.Role.HOLDER);
-    Chart recovered = recoverOnMonday(replacement, RECOVERED);
-    var joined = new Member(3, 5, member(3).addresses(), Member.Role.HOLDER);
+    var addresses = new ClusterMember.Addresses("new client", "new peer");
+    var replacement =
+        new ClusterMember(3, Topology.EPOCHS_SKIPPED, addresses, ClusterMember.Role.HOLDER);
+    Topology recovered = recoverOnMonday(replacement, RECOVERED);
+    var joined = new ClusterMember(3, 5, member(3).addresses(), ClusterMember.Role.HOLDER);
 
-    hearFromTuesday(3, split(200).with(new Chart(5, List.of(joined), List.of())));
+    hearFromTuesday(3, split(200).with(new Topology(5, List.of(joined), List.of())));
 
-    assertThat(host.status().chart()).isEqualTo(recovered);
+    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
   }
 
   @Test
@@ -105,75 +117,89 @@ class AbandonedChartTest {
     int joinedOnTuesday = ALL.size();
     recoverOnMonday();
 
-    host.receive(new Post.Query(joinedOnTuesday, 4, INCARNATION), context);
-    host.remind(tick, context);
+    nodeAgent.receive(
+        new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4, INCARNATION), context);
+    nodeAgent.remind(tick, context);
 
-    assertThat(lastSent.get(Post.HOST.at(joinedOnTuesday)))
-        .isInstanceOfSatisfying(Post.News.class, news -> assertThat(news.leader()).isZero());
+    assertThat(lastSent.get(DirectoryProtocol.HOST.at(joinedOnTuesday)))
+        .isInstanceOfSatisfying(
+            DirectoryProtocol.TopologyUpdate.class,
+            topologyUpdate -> assertThat(topologyUpdate.leader()).isZero());
   }
 
   @Test
   void aRecoveryIsRememberedAfterAnyNumberOfRestarts() {
-    Eras eras = RECOVERED;
+    TopologyTimelines topologyTimelines = RECOVERED;
     for (int restart = 0; restart < 40; restart++) {
-      eras = eras.naming(List.of(new Origin(10 + restart, 0, 0, restart, 0, false)), MONDAY);
+      topologyTimelines =
+          topologyTimelines.naming(
+              List.of(new RecoveryPoint(10 + restart, 0, 0, restart, 0, false)), MONDAY);
     }
-    assertThat(eras.wasForcedSince(TUESDAY)).isTrue();
+    assertThat(topologyTimelines.wasForcedSince(TUESDAY)).isTrue();
   }
 
-  private void hearFromTuesday(int leader, Chart chart) {
-    host.receive(
-        new Post.News(chart.fingerprint(), chart, leader, Optional.of(INCARNATION), TUESDAY),
+  private void hearFromTuesday(int leader, Topology topology) {
+    nodeAgent.receive(
+        new DirectoryProtocol.TopologyUpdate(
+            topology.fingerprint(), topology, leader, Optional.of(INCARNATION), TUESDAY),
         context);
   }
 
-  private Chart recoverOnMonday() {
-    var stamped = new Member(0, Chart.EPOCHS_SKIPPED, member(0).addresses(), Member.Role.HOLDER);
+  private Topology recoverOnMonday() {
+    var stamped =
+        new ClusterMember(
+            0, Topology.EPOCHS_SKIPPED, member(0).addresses(), ClusterMember.Role.HOLDER);
     return recoverOnMonday(stamped, RECOVERED);
   }
 
-  private Chart recoverOnMonday(Member changed, Eras eras) {
-    Chart chart = MONDAY.with(new Chart(changed.epoch(), List.of(changed), List.of()));
-    var news = new Post.News(chart.fingerprint(), chart, 0, Optional.of(INCARNATION), eras);
+  private Topology recoverOnMonday(ClusterMember changed, TopologyTimelines topologyTimelines) {
+    Topology topology = MONDAY.with(new Topology(changed.epoch(), List.of(changed), List.of()));
+    var topologyUpdate =
+        new DirectoryProtocol.TopologyUpdate(
+            topology.fingerprint(), topology, 0, Optional.of(INCARNATION), topologyTimelines);
     for (int life = 0; life < 2; life++) {
       start();
-      host.receive(news, context);
+      nodeAgent.receive(topologyUpdate, context);
     }
-    return chart;
+    return topology;
   }
 
-  private void restartAfterHearing(Chart chart) {
+  private void restartAfterHearing(Topology topology) {
     start();
-    host.receive(
-        new Post.News(chart.fingerprint(), chart, 0, Optional.of(INCARNATION), WEDNESDAY), context);
+    nodeAgent.receive(
+        new DirectoryProtocol.TopologyUpdate(
+            topology.fingerprint(), topology, 0, Optional.of(INCARNATION), WEDNESDAY),
+        context);
     start();
   }
 
   private void start() {
     toldToChild.clear();
-    host =
-        new Host(
-            new Host.Setting(
+    nodeAgent =
+        new NodeAgent(
+            new NodeAgent.Setting(
                 MONDAY, true, member(SELF).addresses(), List.of(), List.of(), List.of()),
             PlacementSettings.production(60, Optional.empty()));
-    host.start(context);
+    nodeAgent.start(context);
   }
 
-  private static Chart split(int at) {
-    Group parent =
+  private static Topology split(int at) {
+    ReplicaGroup parent =
         MONDAY
             .group(0)
             .orElseThrow()
-            .owning(new Group.Share(Span.ALL.below(at), Group.NO_PARENT, ShardMap.FOUNDING));
-    Group child =
-        Group.unborn(CHILD, ALL, new Group.Founding(0, at))
-            .owning(new Group.Share(Span.ALL.from(at), 0, 2));
-    return MONDAY.with(new Chart(4, List.of(), List.of(parent.inEpoch(3), child.inEpoch(4))));
+            .owning(
+                new ReplicaGroup.OwnedSlots(
+                    SlotRange.ALL.below(at), ReplicaGroup.NO_PARENT, ShardMap.FOUNDING));
+    ReplicaGroup child =
+        ReplicaGroup.unborn(CHILD, ALL, new ReplicaGroup.Bootstrapping(0, at))
+            .owning(new ReplicaGroup.OwnedSlots(SlotRange.ALL.from(at), 0, 2));
+    return MONDAY.with(new Topology(4, List.of(), List.of(parent.inEpoch(3), child.inEpoch(4))));
   }
 
-  private static Member member(int id) {
-    var addresses = new Member.Addresses("client " + id, "peer " + id);
-    return new Member(id, ShardMap.FOUNDING, addresses, Member.Role.HOLDER);
+  private static ClusterMember member(int id) {
+    var addresses = new ClusterMember.Addresses("client " + id, "peer " + id);
+    return new ClusterMember(id, ShardMap.FOUNDING, addresses, ClusterMember.Role.HOLDER);
   }
 
   private Context context() {
@@ -191,16 +217,16 @@ class AbandonedChartTest {
                   case "sync" -> null;
                   default -> throw new UnsupportedOperationException(call.getName());
                 });
-    var child = Tenancy.TENANT.at(SELF, Group.nameOf(CHILD));
+    var child = ReplicaLifecycle.TENANT.at(SELF, ReplicaGroup.nameOf(CHILD));
     return stub(
         Context.class,
         (_, call, arguments) ->
             switch (call.getName()) {
-              case "self" -> Post.HOST.at(SELF);
+              case "self" -> DirectoryProtocol.HOST.at(SELF);
               case "disk" -> disk;
               case "incarnation" -> INCARNATION;
               case "isDiskHung" -> false;
-              case "create" -> Tenancy.TENANT.at(SELF, (String) arguments[1]);
+              case "create" -> ReplicaLifecycle.TENANT.at(SELF, (String) arguments[1]);
               case "send" -> {
                 lastSent.put(arguments[0], arguments[1]);
                 yield arguments[0].equals(child) && toldToChild.add(arguments[1]);

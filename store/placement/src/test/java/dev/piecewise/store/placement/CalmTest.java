@@ -2,8 +2,8 @@ package dev.piecewise.store.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +19,7 @@ class CalmTest {
   @BeforeEach
   void join() {
     directory.dead.add(3);
-    directory.ask(new Change.Join(new Member.Addresses("client", "peer"), true));
+    directory.ask(new TopologyChange.Join(new ClusterMember.Addresses("client", "peer"), true));
   }
 
   @Test
@@ -30,7 +30,7 @@ class CalmTest {
 
   @Test
   void aLaterMoveStillKeepsTheBalancerStill() {
-    directory.ask(new Change.Move(0, FOUNDERS));
+    directory.ask(new TopologyChange.Move(0, FOUNDERS));
     electAndStart();
     assertThat(directory.chart().hasReplicasOn(3)).isFalse();
   }

@@ -3,14 +3,14 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.placement.checks.Sites;
+import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -43,11 +43,11 @@ final class DrivenDirectory {
   boolean movesEnd = true;
 
   private final Queue<Sent> sent = new ArrayDeque<>();
-  private final Map<Long, Outcome> outcomes = new HashMap<>();
+  private final Map<Long, ChangeOutcome> outcomes = new HashMap<>();
   private final Context context = context();
   private final PlacementSettings settings;
-  private final Register register;
-  private Reign reign;
+  private final TopologyStore topologyStore;
+  private DirectoryLeader directoryLeader;
   private long requests;
 
   /** The directory is on nodes 0, 1 and 2. Nothing is balanced. */
@@ -57,19 +57,19 @@ final class DrivenDirectory {
 
   DrivenDirectory(int nodes, List<List<Integer>> shards, Optional<Integer> balanceAfterSeconds) {
     settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
-    Chart founding = Sites.of(nodes, List.of(0, 1, 2), shards).founding();
-    register = new Register(1, founding, List.of(), settings);
-    reign = new Reign(register, settings);
+    Topology founding = PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding();
+    topologyStore = new TopologyStore(1, founding, List.of(), settings);
+    directoryLeader = new DirectoryLeader(topologyStore, settings);
     pass(1);
   }
 
   /** A new leader knows only what is in the table. */
   void elect() {
-    reign = new Reign(register, settings);
+    directoryLeader = new DirectoryLeader(topologyStore, settings);
   }
 
-  Chart chart() {
-    return register.committed();
+  Topology chart() {
+    return topologyStore.committed();
   }
 
   List<Integer> hostsOf(int group) {
@@ -77,35 +77,41 @@ final class DrivenDirectory {
   }
 
   /** Returns the request's id. */
-  long ask(Change change) {
-    reign.take(new Placement.Ask(++requests, change, Placement.CLIENT.at(0)), context);
+  long ask(TopologyChange topologyChange) {
+    directoryLeader.take(
+        new Placement.Ask(++requests, topologyChange, Placement.CLIENT.at(0)), context);
     pass(1);
     return requests;
   }
 
   /** Null while the request is open. */
-  Outcome outcomeOf(long request) {
+  ChangeOutcome outcomeOf(long request) {
     return outcomes.get(request);
   }
 
   void hear(Resharding.Report report) {
-    reign.hear(report, context);
+    directoryLeader.hear(report, context);
   }
 
   void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      reign.remind(Reign.Reminder.TICK, context);
+      directoryLeader.remind(DirectoryLeader.Reminder.TICK, context);
       deliver();
-      for (var member : chart().members()) {
-        if (!dead.contains(member.id())) {
-          long epoch = stuckAt.getOrDefault(member.id(), chart().epoch());
-          reign.hear(
-              new Post.Report(
-                  member.id(), member.addresses(), epoch, epoch, Optional.empty(), List.of()),
+      for (var clusterMember : chart().members()) {
+        if (!dead.contains(clusterMember.id())) {
+          long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
+          directoryLeader.hear(
+              new DirectoryProtocol.Heartbeat(
+                  clusterMember.id(),
+                  clusterMember.addresses(),
+                  epoch,
+                  epoch,
+                  Optional.empty(),
+                  List.of()),
               context);
         }
       }
-      reign.remind(Reign.Reminder.RESEND, context);
+      directoryLeader.remind(DirectoryLeader.Reminder.RESEND, context);
       deliver();
     }
   }
@@ -113,10 +119,13 @@ final class DrivenDirectory {
   private void deliver() {
     for (Sent next = sent.poll(); next != null; next = sent.poll()) {
       switch (next.message()) {
-        case Table.Write _ -> reign.written(context);
-        case Table.ChangeMembers change -> reign.moved(change.epoch(), context);
-        case Post.Relay(_, var answer) -> outcomes.put(answer.id(), answer.outcome());
-        case Post.Echo echo when !cutOff.contains(echo.newcomer()) -> reign.hear(echo);
+        case Table.Write _ -> directoryLeader.written(context);
+        case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
+        case DirectoryProtocol.ForwardedReply(_, var answer) ->
+            outcomes.put(answer.id(), answer.outcome());
+        case DirectoryProtocol.ReachabilityProbe reachabilityProbe
+            when !cutOff.contains(reachabilityProbe.newcomer()) ->
+            directoryLeader.hear(reachabilityProbe);
         case Resharding.Order order -> obey(order, next.to());
         default -> {}
       }
@@ -124,18 +133,18 @@ final class DrivenDirectory {
   }
 
   private void obey(Resharding.Order order, Ref<?> replica) {
-    Group shard = chart().group(Group.idOf(replica.name())).orElseThrow();
+    ReplicaGroup shard = chart().group(ReplicaGroup.idOf(replica.name())).orElseThrow();
     int leader = shard.members().stream().filter(it -> !dead.contains(it)).findFirst().orElse(-1);
     if (replica.node() != leader) {
       return;
     }
     switch (order) {
-      case Resharding.CallOff off when !handedOver ->
-          hear(new Resharding.SplitOff(shard.id(), off.epoch()));
+      case Resharding.CancelSplit off when !handedOver ->
+          hear(new Resharding.SplitCancelled(shard.id(), off.epoch()));
       case Resharding.Move move when movesEnd && Collections.disjoint(move.members(), cutOff) ->
           hear(new Resharding.Moved(shard.id(), move.epoch()));
-      case Resharding.Weigh _ ->
-          hear(new Resharding.Weight(shard.id(), leader, Optional.empty(), 0, 0));
+      case Resharding.QuerySize _ ->
+          hear(new Resharding.SizeReport(shard.id(), leader, Optional.empty(), 0, 0));
       default -> {}
     }
   }
@@ -149,8 +158,8 @@ final class DrivenDirectory {
                 switch (call.getName()) {
                   case "self" ->
                       arguments == null
-                          ? Post.directoryAt(0)
-                          : Post.directoryAt(0).as((Interface<?>) arguments[0]);
+                          ? DirectoryProtocol.directoryAt(0)
+                          : DirectoryProtocol.directoryAt(0).as((Interface<?>) arguments[0]);
                   case "send" -> sent.add(new Sent((Ref<?>) arguments[0], arguments[1]));
                   case "setTimer", "mark" -> null;
                   default -> throw new UnsupportedOperationException(call.getName());

@@ -3,8 +3,8 @@ package dev.piecewise.store.placement;
 import static dev.piecewise.store.placement.DrivenDirectory.REPAIR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
 import java.util.Optional;
@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class StalledSplitTest {
   private final DrivenDirectory directory = new DrivenDirectory(6, List.of(List.of(3, 4, 5)));
-  private final long split = directory.ask(new Change.Split(0, Optional.empty()));
+  private final long split = directory.ask(new TopologyChange.Split(0, Optional.empty()));
 
   @Test
   void oneDeadNodeCallsASplitOff() {
     directory.dead.add(5);
     directory.pass(2 * REPAIR_SECONDS);
-    assertThat(directory.outcomeOf(split)).isEqualTo(new Outcome.RolledBack());
+    assertThat(directory.outcomeOf(split)).isEqualTo(new ChangeOutcome.RolledBack());
     assertThat(directory.hostsOf(0)).containsExactly(3, 4, 0);
   }
 
@@ -41,7 +41,7 @@ class StalledSplitTest {
     directory.pass(1);
     directory.hear(new Resharding.SplitDone(0, directory.chart().group(1).orElseThrow().epoch()));
     directory.pass(1);
-    assertThat(directory.outcomeOf(split)).isInstanceOf(Outcome.Split.class);
+    assertThat(directory.outcomeOf(split)).isInstanceOf(ChangeOutcome.Split.class);
     assertThat(directory.hostsOf(0)).containsExactly(3, 4, 5, 0);
   }
 }

@@ -3,9 +3,9 @@ package dev.piecewise.store.placement;
 import static dev.piecewise.store.placement.DrivenDirectory.REPAIR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,26 +28,26 @@ class UnreachableSpareTest {
     assertThat(directory.chart().shards()).filteredOn(it -> it.hosts().contains(5)).hasSize(2);
 
     directory.pass(2 * REPAIR_SECONDS);
-    assertThat(directory.chart().shards()).flatMap(Group::hosts).doesNotContain(5, 6);
+    assertThat(directory.chart().shards()).flatMap(ReplicaGroup::hosts).doesNotContain(5, 6);
   }
 
   @Test
   void aMoveThatIsOnlySlowIsLeftAlone() {
     directory.movesEnd = false;
-    long move = directory.ask(new Change.Move(0, List.of(3, 4, 6)));
+    long move = directory.ask(new TopologyChange.Move(0, List.of(3, 4, 6)));
     directory.pass(5 * REPAIR_SECONDS);
     directory.movesEnd = true;
     directory.pass(1);
-    assertThat(directory.outcomeOf(move)).isEqualTo(new Outcome.Done());
+    assertThat(directory.outcomeOf(move)).isEqualTo(new ChangeOutcome.Done());
   }
 
   @Test
   void aShunnedNodeStillRepairsWhatNoOtherCan() {
     var small = new DrivenDirectory(4, List.of(List.of(0, 1, 2)));
     small.cutOff.add(3);
-    long move = small.ask(new Change.Move(0, List.of(0, 1, 3)));
+    long move = small.ask(new TopologyChange.Move(0, List.of(0, 1, 3)));
     small.pass(2 * REPAIR_SECONDS);
-    assertThat(small.outcomeOf(move)).isEqualTo(new Outcome.RolledBack());
+    assertThat(small.outcomeOf(move)).isEqualTo(new ChangeOutcome.RolledBack());
 
     small.cutOff.clear();
     small.dead.add(2);

@@ -6,7 +6,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.Replica;
-import dev.piecewise.store.replication.checks.Durability;
+import dev.piecewise.store.replication.checks.DurabilityInvariants;
 import dev.piecewise.store.table.checks.TableStates;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ final class AppliedLog implements Monitor {
       return true;
     }
     var status = replica.status();
-    return Durability.isSynced(view, name, status)
+    return DurabilityInvariants.isSynced(view, name, status)
         && (!status.trusted() || status.stored() >= owed.getOrDefault(node, 0));
   }
 

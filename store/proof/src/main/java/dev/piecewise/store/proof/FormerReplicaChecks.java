@@ -9,15 +9,15 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
-import dev.piecewise.store.contracts.placement.model.Placements;
-import dev.piecewise.store.contracts.placement.model.TrueCharts;
-import dev.piecewise.store.placement.Post;
-import dev.piecewise.store.placement.Rows;
-import dev.piecewise.store.placement.checks.Sites;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.DirectoryRows;
+import dev.piecewise.store.placement.checks.PlacementScenario;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import java.util.List;
@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 final class FormerReplicaChecks {
   private static final List<Integer> FORMER = List.of(0, 1, 2);
   private static final List<Integer> CURRENT = List.of(3, 4, 5);
-  private static final List<Integer> GROUPS = List.of(0, Group.DIRECTORY);
-  private static final Sites SITES = Sites.of(6, FORMER, List.of(FORMER));
+  private static final List<Integer> GROUPS = List.of(0, ReplicaGroup.DIRECTORY);
+  private static final PlacementScenario SITES = PlacementScenario.of(6, FORMER, List.of(FORMER));
   private static final Bounds BOUNDS = Bounds.standard().duplicates(20).inFlight(120);
 
   private FormerReplicaChecks() {}
@@ -52,12 +52,14 @@ final class FormerReplicaChecks {
   private static Check afterGrowth(String name, List<Integer> members, String count) {
     int size = members.size();
     String grown = "both groups have " + count + " members";
-    var sites = new Sites(Sites.of(size, List.of(0), List.of(List.of(0))).founding(), size, 0);
+    var placementScenario =
+        new PlacementScenario(
+            PlacementScenario.of(size, List.of(0), List.of(List.of(0))).founding(), size, 0);
     Predicate<View> hasGrown = view -> hasSettled(members, members.subList(1, size), view);
     return Check.named(name)
-        .of(Resharded.store(sites, Sites.CALM))
+        .of(ReshardingChecks.store(placementScenario, PlacementScenario.CALM))
         .within(
-            Placements.anyOperator(sites.nodes(), List.of(), 0)
+            PlacementPieces.anyOperator(placementScenario.nodes(), List.of(), 0)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0))
         .damageOnlyWhen(grown, hasGrown)
@@ -71,7 +73,8 @@ final class FormerReplicaChecks {
   }
 
   private static Check afterAMove() {
-    List<Change> moves = GROUPS.stream().<Change>map(id -> new Change.Move(id, CURRENT)).toList();
+    List<TopologyChange> moves =
+        GROUPS.stream().<TopologyChange>map(id -> new TopologyChange.Move(id, CURRENT)).toList();
     Search restoring =
         Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
             .from(
@@ -80,9 +83,9 @@ final class FormerReplicaChecks {
                 Search.deep(BOUNDS, 200, 6_000),
                 2);
     return Check.named("store.former-replicas")
-        .of(Resharded.store(SITES, Sites.CALM))
+        .of(ReshardingChecks.store(SITES, PlacementScenario.CALM))
         .within(
-            Placements.anyOperator(SITES.nodes(), moves, 1)
+            PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0, 1, 2, 3))
         .damageOnlyWhen("both groups have moved", FormerReplicaChecks::hasMoved)
@@ -102,19 +105,19 @@ final class FormerReplicaChecks {
    * The topology lists the former nodes again, so only its epoch tells their logs from new ones.
    */
   private static Check duringAMoveBack() {
-    List<Change> moves =
+    List<TopologyChange> moves =
         List.of(
-            new Change.Move(Group.DIRECTORY, CURRENT),
-            new Change.Move(0, CURRENT),
-            new Change.Move(0, FORMER));
+            new TopologyChange.Move(ReplicaGroup.DIRECTORY, CURRENT),
+            new TopologyChange.Move(0, CURRENT),
+            new TopologyChange.Move(0, FORMER));
     String begun = "the shard has begun to move back";
     Search restoring =
         Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
             .from(begun, FormerReplicaChecks::isMovingBack, Search.deep(BOUNDS, 200, 6_000), 2);
     return Check.named("store.former-replicas.moved-back")
-        .of(Resharded.store(SITES, Sites.CALM))
+        .of(ReshardingChecks.store(SITES, PlacementScenario.CALM))
         .within(
-            Placements.anyOperator(SITES.nodes(), moves, 1)
+            PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0, 1, 2))
         .damageOnlyWhen(begun, FormerReplicaChecks::isMovingBack)
@@ -133,30 +136,37 @@ final class FormerReplicaChecks {
 
   /** The topology has the former nodes as guests, and no log has them as members yet. */
   private static boolean isMovingBack(View view) {
-    Chart latest = view.only(TrueCharts.class).latest();
+    Topology latest = view.only(TopologyAgreementMonitor.class).latest();
     return view.only(AnyOperator.class).outcomes().size() == GROUPS.size()
         && latest.group(0).orElseThrow().hosts().size() == SITES.nodes().size()
         && CURRENT.stream().allMatch(node -> stored(node, view).equals(latest))
-        && Cluster.started(view, Group.nameOf(0), CURRENT).stream()
+        && StoreScenario.started(view, ReplicaGroup.nameOf(0), CURRENT).stream()
             .allMatch(it -> it.status().members().everyone().equals(CURRENT));
   }
 
   /** The shard's log has grown, and the topology may not say so yet. */
   private static Check duringGrowth() {
     String grown = "the shard's log has two members, and the topology one";
-    var sites = new Sites(Sites.of(2, List.of(1), List.of(List.of(0))).founding(), 2, 0);
+    var placementScenario =
+        new PlacementScenario(
+            PlacementScenario.of(2, List.of(1), List.of(List.of(0))).founding(), 2, 0);
     Predicate<View> hasGrown =
         view ->
-            Cluster.started(view, Group.nameOf(0), List.of(1)).stream()
+            StoreScenario.started(view, ReplicaGroup.nameOf(0), List.of(1)).stream()
                     .anyMatch(
                         it ->
                             it.status().members().everyone().size() == 2
                                 && !it.status().members().isChanging())
-                && view.only(TrueCharts.class).latest().group(0).orElseThrow().task().isPresent();
+                && view.only(TopologyAgreementMonitor.class)
+                    .latest()
+                    .group(0)
+                    .orElseThrow()
+                    .task()
+                    .isPresent();
     return Check.named("store.former-sole-member.mid-move")
-        .of(Resharded.store(sites, Sites.CALM))
+        .of(ReshardingChecks.store(placementScenario, PlacementScenario.CALM))
         .within(
-            Placements.anyOperator(sites.nodes(), List.of(), 0)
+            PlacementPieces.anyOperator(placementScenario.nodes(), List.of(), 0)
                 .watchedBy("restored nodes", RestoredNodes::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(0))
         .damageOnlyWhen(grown, hasGrown)
@@ -187,10 +197,12 @@ final class FormerReplicaChecks {
   }
 
   private static boolean hasSettled(List<Integer> members, List<Integer> informed, View view) {
-    Chart latest = view.only(TrueCharts.class).latest();
-    return !latest.equals(Chart.NONE)
+    Topology latest = view.only(TopologyAgreementMonitor.class).latest();
+    return !latest.equals(Topology.NONE)
         && latest.groups().stream()
-            .allMatch(group -> group.task().isEmpty() && group.members().containsAll(members))
+            .allMatch(
+                replicaGroup ->
+                    replicaGroup.task().isEmpty() && replicaGroup.members().containsAll(members))
         && informed.stream().allMatch(node -> stored(node, view).equals(latest));
   }
 
@@ -206,16 +218,16 @@ final class FormerReplicaChecks {
   private static Stream<ReplicaStatus> elected(View view) {
     List<Integer> restored = List.copyOf(view.only(RestoredNodes.class).nodes);
     return GROUPS.stream()
-        .flatMap(id -> Cluster.started(view, Group.nameOf(id), restored).stream())
+        .flatMap(id -> StoreScenario.started(view, ReplicaGroup.nameOf(id), restored).stream())
         .map(Replica::status)
         .filter(ReplicaStatus::elected);
   }
 
-  private static Chart stored(int node, View view) {
+  private static Topology stored(int node, View view) {
     List<Disk.Row> rows =
-        view.durableDisk(Post.HOST.at(node)).entrySet().stream()
+        view.durableDisk(DirectoryProtocol.HOST.at(node)).entrySet().stream()
             .map(row -> new Disk.Row(row.getKey(), row.getValue()))
             .toList();
-    return Rows.chartIn(rows, Chart.NONE);
+    return DirectoryRows.chartIn(rows, Topology.NONE);
   }
 }

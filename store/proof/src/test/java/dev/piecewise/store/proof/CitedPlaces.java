@@ -6,18 +6,18 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.participant.Handover;
 import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.SplitTransfer;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
-import dev.piecewise.store.table.Batch;
+import dev.piecewise.store.table.TableBatch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,9 +35,9 @@ final class CitedPlaces implements Monitor {
   private final Map<Row, Long> written = new HashMap<>();
 
   /** Reads are answered with votes too, but log none. */
-  private final Set<Attempt> prepared = new HashSet<>();
+  private final Set<AttemptId> prepared = new HashSet<>();
 
-  private final Map<Integer, Citation> latest = new HashMap<>();
+  private final Map<Integer, LogDependency> latest = new HashMap<>();
   private final Set<String> carriers = new HashSet<>();
 
   boolean hasSeenOneIn(Class<?> carrier) {
@@ -65,12 +65,13 @@ final class CitedPlaces implements Monitor {
   }
 
   private static List<ReplicaStatus> replicasOf(int shard, View view) {
-    return Cluster.started(view, Group.nameOf(shard), Resharded.SITES.nodes()).stream()
+    return StoreScenario.started(view, ReplicaGroup.nameOf(shard), ReshardingChecks.SITES.nodes())
+        .stream()
         .map(Replica::status)
         .toList();
   }
 
-  private static boolean hasOriginOf(Citation place, ReplicaStatus replica) {
+  private static boolean hasOriginOf(LogDependency place, ReplicaStatus replica) {
     return replica.history().origins().stream()
         .anyMatch(
             it -> it.index() == place.originIndex() && it.incarnation() == place.originName());
@@ -82,48 +83,49 @@ final class CitedPlaces implements Monitor {
       return;
     }
     switch (message) {
-      case Log.Apply(long position, Batch batch) -> applied(Group.idOf(to.name()), position, batch);
+      case Log.Apply(long position, TableBatch tableBatch) ->
+          applied(ReplicaGroup.idOf(to.name()), position, tableBatch);
       case Shard.Prepare prepare -> prepared.add(prepare.attempt());
-      case Shard.CitableVote(var voted, var place) -> {
+      case Shard.VotedWithPosition(var voted, var place) -> {
         cited(message, List.of(place));
         if (voted.vote() instanceof Vote.Yes && prepared.contains(voted.attempt())) {
           requireVote(voted.attempt(), place);
         }
       }
-      case Fellow.CitableStance(var resolved, var place) -> {
+      case PeerShard.VoteReportWithPosition(var voteReport, var place) -> {
         cited(message, List.of(place));
-        if (resolved.stance() == Fellow.Stance.YES) {
-          requireVote(resolved.attempt(), place);
+        if (voteReport.stance() == PeerShard.VoteKind.YES) {
+          requireVote(voteReport.attempt(), place);
         }
       }
-      case Shard.CitingDecide decide -> cited(message, decide.cited());
-      case Handover.Citable handover -> cited(message, handover.cited());
-      case Log.Propose(_, Batch batch) -> cited(batch, batch.cited());
+      case Shard.DecideWithDependencies decide -> cited(message, decide.cited());
+      case SplitTransfer.WithDependencies handover -> cited(message, handover.cited());
+      case Log.Propose(_, TableBatch tableBatch) -> cited(tableBatch, tableBatch.cited());
       default -> {}
     }
   }
 
-  private void applied(int shard, long position, Batch batch) {
+  private void applied(int shard, long position, TableBatch tableBatch) {
     committed.merge(shard, position, Math::max);
-    for (Disk.Change change : batch.changes()) {
+    for (Disk.Change change : tableBatch.changes()) {
       if (change instanceof Disk.Put(Bytes key, _)) {
         written.merge(new Row(shard, key), position, Math::min);
       }
     }
   }
 
-  private void cited(Object carrier, List<Citation> places) {
-    for (Citation place : places) {
+  private void cited(Object carrier, List<LogDependency> places) {
+    for (LogDependency place : places) {
       Require.that(
           place.position() <= committed.getOrDefault(place.shard(), 0L),
           "a cited place is committed");
-      latest.merge(place.shard(), place, Citation::orLater);
+      latest.merge(place.shard(), place, LogDependency::orLater);
       carriers.add(carrier.getClass().getSimpleName());
     }
   }
 
-  private void requireVote(Attempt attempt, Citation place) {
-    Long position = written.get(new Row(place.shard(), RowKeys.vote(attempt)));
+  private void requireVote(AttemptId attemptId, LogDependency place) {
+    Long position = written.get(new Row(place.shard(), RowKeys.vote(attemptId)));
     Require.that(
         position != null && position <= place.position(), "a yes is logged by the place it cites");
   }

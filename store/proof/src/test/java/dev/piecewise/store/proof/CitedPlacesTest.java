@@ -7,16 +7,16 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.junit.CheckTests;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Vouching;
-import dev.piecewise.store.participant.Handover;
-import dev.piecewise.store.participant.Notary;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
+import dev.piecewise.store.participant.SplitTransfer;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
-import dev.piecewise.store.replication.checks.Replicas;
-import dev.piecewise.store.table.Batch;
+import dev.piecewise.store.replication.checks.RaftPieces;
+import dev.piecewise.store.table.TableBatch;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,29 +30,31 @@ class CitedPlacesTest {
     Piece replicas =
         Piece.real("replication")
             .bind(
-                self -> new Replica(Replicas.TINY, PLACE, Group.idOf(self.name())),
+                self -> new Replica(RaftPieces.TINY, PLACE, ReplicaGroup.idOf(self.name())),
                 Log.REPLICA,
                 Raft.PEER);
     Piece notaries =
         Piece.real("notary")
-            .bind(_ -> new Notary(), Vouching.NOTARY)
+            .bind(_ -> new RecoveryPointFetcher(), RecoveryPointCheck.NOTARY)
             .start(
-                Resharded.SITES.nodes().stream().map(Vouching.NOTARY::at).toArray(Ref<?>[]::new));
+                ReshardingChecks.SITES.nodes().stream()
+                    .map(RecoveryPointCheck.NOTARY::at)
+                    .toArray(Ref<?>[]::new));
     Check check =
-        Resharded.onLogs(
+        ReshardingChecks.onLogs(
                 "store.citations",
                 replicas,
                 it -> it.and(notaries).watchedBy("cited", CitedPlaces::new))
             .invariant("leaders have the cited origins", CitedPlaces::leadersHaveTheOrigins)
             .invariant("a cited term has begun", CitedPlaces::termsHaveBegun)
-            .search(Search.deep(Resharded.STORM, 12, 20_000));
+            .search(Search.deep(ReshardingChecks.STORM, 12, 20_000));
     for (Class<?> carrier :
         List.of(
-            Shard.CitableVote.class,
-            Shard.CitingDecide.class,
-            Fellow.CitableStance.class,
-            Handover.Citable.class,
-            Batch.class)) {
+            Shard.VotedWithPosition.class,
+            Shard.DecideWithDependencies.class,
+            PeerShard.VoteReportWithPosition.class,
+            SplitTransfer.WithDependencies.class,
+            TableBatch.class)) {
       check =
           check.reaches(
               "a citation in a " + carrier.getSimpleName(),

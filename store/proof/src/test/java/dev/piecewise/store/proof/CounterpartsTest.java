@@ -9,7 +9,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.drift.Drift;
-import dev.piecewise.checker.module.Part;
+import dev.piecewise.checker.module.PrimitivePiece;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -58,7 +58,7 @@ class CounterpartsTest {
 
   private static Stream<String> modelsOf(Check check) {
     return check.surrounding(check.subject()).composition().parts().stream()
-        .filter(Part::model)
-        .map(Part::name);
+        .filter(PrimitivePiece::model)
+        .map(PrimitivePiece::name);
   }
 }

@@ -3,7 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.Reach;
+import dev.piecewise.store.contracts.log.LogExtent;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -32,11 +32,11 @@ final class Election {
   private static final int LONGEST_RETRY_IN_PATIENCES = 4;
 
   private final ReplicationSettings.Timing timing;
-  private final Standing self;
+  private final ReplicaState self;
   private final StoredLog log;
 
   /** Who is in favour in this phase, this replica included. */
-  private final TreeMap<Integer, Witness> inFavour = new TreeMap<>();
+  private final TreeMap<Integer, ReplicaIncarnation> inFavour = new TreeMap<>();
 
   private Phase phase = Phase.WAITING;
 
@@ -51,7 +51,7 @@ final class Election {
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
   private long retryMillis;
 
-  Election(ReplicationSettings.Timing timing, Standing self, StoredLog log) {
+  Election(ReplicationSettings.Timing timing, ReplicaState self, StoredLog log) {
     this.timing = timing;
     this.self = self;
     this.log = log;
@@ -97,30 +97,38 @@ final class Election {
         log.citations().askOnce(context);
       }
       tellOthers(ownPoll(), context);
-      onSupport(new Raft.Support(self.term() + 1, self.witness()), context);
+      onSupport(new Raft.PreVote(self.term() + 1, self.witness()), context);
     }
   }
 
   /** Only a replica that knows of no leader is asked this. */
-  void onPoll(Raft.Poll poll, Context context) {
+  void onPoll(Raft.PreVoteRequest preVoteRequest, Context context) {
     // A voter must learn of this candidate's term from its request, or it could not vote in it.
-    if (phase == Phase.STANDING && poll.term() >= self.term()) {
+    if (phase == Phase.STANDING && preVoteRequest.term() >= self.term()) {
       return;
     }
-    if (poll.term() <= self.term()) {
-      self.send(poll.candidate(), new Raft.Outdated(self.term()), context);
+    if (preVoteRequest.term() <= self.term()) {
+      self.send(preVoteRequest.candidate(), new Raft.StaleTerm(self.term()), context);
       return;
     }
-    int comparison = poll.last().compareTo(log.furthest());
-    boolean yields = phase == Phase.WAITING || rank(poll.candidate()) < rank(self.node());
-    if (isAbandonedFor(poll.history(), context)) {
-      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness().asBlank()), context);
-    } else if (comparison > 0 || (comparison == 0 && yields) || hasNoBetterOffer(poll.last())) {
+    int comparison = preVoteRequest.last().compareTo(log.furthest());
+    boolean yields = phase == Phase.WAITING || rank(preVoteRequest.candidate()) < rank(self.node());
+    if (isAbandonedFor(preVoteRequest.history(), context)) {
+      self.send(
+          preVoteRequest.candidate(),
+          new Raft.PreVote(preVoteRequest.term(), self.witness().asBlank()),
+          context);
+    } else if (comparison > 0
+        || (comparison == 0 && yields)
+        || hasNoBetterOffer(preVoteRequest.last())) {
       enter(Phase.WAITING);
-      self.send(poll.candidate(), new Raft.Support(poll.term(), self.witness()), context);
+      self.send(
+          preVoteRequest.candidate(),
+          new Raft.PreVote(preVoteRequest.term(), self.witness()),
+          context);
     } else if (phase == Phase.POLLING) {
       // The other may have ignored our poll, because it still had a leader then.
-      self.send(poll.candidate(), ownPoll(), context);
+      self.send(preVoteRequest.candidate(), ownPoll(), context);
     } else if (mayStand()) {
       poll(context);
     }
@@ -131,7 +139,7 @@ final class Election {
    * counts as a lost disk, of which an election bears only a minority. So a wrong clock alone can
    * stop an election, but cannot choose the wrong history.
    */
-  private boolean isAbandonedFor(History offered, Context context) {
+  private boolean isAbandonedFor(RecoveryHistory offered, Context context) {
     return log.wasErasedApartFrom(offered)
         || (self.witness().isSuspect()
             && offered.isYoungerThan(log.history())
@@ -139,16 +147,16 @@ final class Election {
   }
 
   /** A learner cannot stand, so it objects only to a log that lacks what it knows is committed. */
-  private boolean hasNoBetterOffer(Point offered) {
+  private boolean hasNoBetterOffer(LogId offered) {
     return !mayStand()
         && offered.compareTo(log.pointAt(log.commitIndex())) >= 0
         && log.furthest().equals(last());
   }
 
-  void onSupport(Raft.Support support, Context context) {
+  void onSupport(Raft.PreVote preVote, Context context) {
     if (phase == Phase.POLLING
-        && support.term() == self.term() + 1
-        && count(support.from(), context)) {
+        && preVote.term() == self.term() + 1
+        && count(preVote.from(), context)) {
       stand(context);
     }
   }
@@ -177,14 +185,14 @@ final class Election {
     }
     if (!self.isResuming()) {
       self.beginResuming();
-      Reach reach = log.history().reachTo(self.citableEnd().orElseThrow());
-      context.send(context.self(Log.OWNER), new Log.Resuming(reach));
+      LogExtent logExtent = log.history().reachTo(self.citableEnd().orElseThrow());
+      context.send(context.self(Log.OWNER), new Log.RollbackCheckNeeded(logExtent));
     }
     return !unchallenged || !self.isCorroborated();
   }
 
   /** An objection stands until there is a leader, since the objector may fail meanwhile. */
-  void onCanvassed(Log.Canvassed outcome, Context context) {
+  void onCanvassed(Log.RollbackCheckResult outcome, Context context) {
     if (self.isResuming()
         && !outcome.missesWrites()
         && self.citableEnd().equals(Optional.of(outcome.end()))) {
@@ -228,7 +236,7 @@ final class Election {
     self.enter(self.term() + 1, context);
     enter(Phase.STANDING);
     backOff(context);
-    context.disk().sync(new Reminder.CandidacySynced(self.term()));
+    context.disk().sync(new ReplicaTimer.CandidacySynced(self.term()));
   }
 
   /** Returns whether this replica has won, as it does if it is the only member. */
@@ -249,9 +257,10 @@ final class Election {
         || request.last().compareTo(log.furthest()) >= 0
         || hasNoBetterOffer(request.last())) {
       backOff(context);
-      Witness witness = isAbandoned ? self.witness().asBlank() : self.witness();
-      var vote = new Raft.Vote(request.term(), request.incarnation(), witness);
-      context.disk().sync(new Reminder.VoteSynced(request.candidate(), vote));
+      ReplicaIncarnation replicaIncarnation =
+          isAbandoned ? self.witness().asBlank() : self.witness();
+      var vote = new Raft.Vote(request.term(), request.incarnation(), replicaIncarnation);
+      context.disk().sync(new ReplicaTimer.VoteSynced(request.candidate(), vote));
     }
   }
 
@@ -267,7 +276,7 @@ final class Election {
     return contradicted;
   }
 
-  Collection<Witness> voters() {
+  Collection<ReplicaIncarnation> voters() {
     return inFavour.values().stream().filter(it -> log.members().includes(it.node())).toList();
   }
 
@@ -276,25 +285,27 @@ final class Election {
    * damaged. If a majority of the logs are seen to be lost, a commit may have been on those alone,
    * and only an operator may give it up.
    */
-  private boolean count(Witness witness, Context context) {
-    if ((witness.isSuspect() && !witness.listed()) || log.lastMark().fences(witness)) {
+  private boolean count(ReplicaIncarnation replicaIncarnation, Context context) {
+    if ((replicaIncarnation.isSuspect() && !replicaIncarnation.listed())
+        || log.lastMark().fences(replicaIncarnation)) {
       return false;
     }
-    if (!witness.floor().isHeldBy(log, context.disk())) {
+    if (!replicaIncarnation.floor().isHeldBy(log, context.disk())) {
       context.mark("log below a floor");
-      contradicted |= witness.floor().isReachedByMembersOf(log);
+      contradicted |= replicaIncarnation.floor().isReachedByMembersOf(log);
       return false;
     }
-    if (!self.isForced() && !witness.origin().map(log.history()::includes).orElse(true)) {
+    if (!self.isForced()
+        && !replicaIncarnation.origin().map(log.history()::includes).orElse(true)) {
       context.mark("log of another history");
       contradicted = true;
       return false;
     }
-    if (witness.node() == self.node() && !self.isCorroborated()) {
+    if (replicaIncarnation.node() == self.node() && !self.isCorroborated()) {
       context.mark("log cites what no shard has corroborated");
       return false;
     }
-    inFavour.put(witness.node(), witness);
+    inFavour.put(replicaIncarnation.node(), replicaIncarnation);
     if (!self.isForced() && log.members().hasMajority(this::isRefilling)) {
       context.mark("too many logs lost");
       return false;
@@ -309,8 +320,9 @@ final class Election {
 
   /** A process that was replaced and has started again lacks all that its replacement promised. */
   private boolean isRefilling(int node) {
-    Witness witness = inFavour.get(node);
-    return witness != null && (witness.refilling() || log.lastMark().knowsElsewhere(witness));
+    ReplicaIncarnation replicaIncarnation = inFavour.get(node);
+    return replicaIncarnation != null
+        && (replicaIncarnation.refilling() || log.lastMark().knowsElsewhere(replicaIncarnation));
   }
 
   /** Until its removal commits, a replica may have the only log that can win (§4.2.2). */
@@ -323,11 +335,11 @@ final class Election {
     return rank < 0 ? FIRST_GUEST_RANK + node : rank;
   }
 
-  private Raft.Poll ownPoll() {
-    return new Raft.Poll(self.term() + 1, self.node(), last(), log.committedHistory());
+  private Raft.PreVoteRequest ownPoll() {
+    return new Raft.PreVoteRequest(self.term() + 1, self.node(), last(), log.committedHistory());
   }
 
-  private Point last() {
+  private LogId last() {
     return log.pointAt(log.lastIndex());
   }
 
@@ -353,9 +365,9 @@ final class Election {
   private void armTimer(Context context) {
     if (mayStand()) {
       var earliest = Duration.ofMillis(retryMillis);
-      context.setTimer(Reminder.Plain.TIMEOUT, earliest, earliest.multipliedBy(2));
+      context.setTimer(ReplicaTimer.Plain.TIMEOUT, earliest, earliest.multipliedBy(2));
     } else {
-      context.cancel(Reminder.Plain.TIMEOUT);
+      context.cancel(ReplicaTimer.Plain.TIMEOUT);
     }
   }
 }

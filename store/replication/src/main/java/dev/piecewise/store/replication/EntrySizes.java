@@ -31,7 +31,7 @@ final class EntrySizes {
 
   /** The size of the entries after one index, up to and including another. */
   long between(long after, long upTo) {
-    return (upTo - after) * Entry.SMALL_BYTES + totalAt(upTo) - totalAt(after);
+    return (upTo - after) * RaftEntry.SMALL_BYTES + totalAt(upTo) - totalAt(after);
   }
 
   /** The lowest index, from {@code least} on, after which the entries up to an end fit a size. */
@@ -52,8 +52,8 @@ final class EntrySizes {
     return fits;
   }
 
-  void append(long index, Entry entry, List<Disk.Change> changes) {
-    unfinishedBytes += entry.sizeBytes() - Entry.SMALL_BYTES;
+  void append(long index, RaftEntry raftEntry, List<Disk.Change> changes) {
+    unfinishedBytes += raftEntry.sizeBytes() - RaftEntry.SMALL_BYTES;
     if (unfinishedBytes >= SPAN_BYTES) {
       totals.put(index, totalAt(index) + unfinishedBytes);
       changes.add(new Disk.Put(key(index), unfinishedBytes));

@@ -2,14 +2,14 @@ package dev.piecewise.store.replication;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.replication.Entry.Mark;
+import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.List;
 
 /** Copies the log of one leader, in one term. */
 final class Follower {
-  private final Standing self;
+  private final ReplicaState self;
   private final StoredLog log;
-  private final Delivery client;
+  private final LogApplier client;
   private final int leader;
 
   /** The log is known to equal the leader's up to here. Beyond, it may hold another's entries. */
@@ -21,7 +21,7 @@ final class Follower {
   private long round;
   private long forgettable;
 
-  Follower(Standing self, StoredLog log, Delivery client, int leader) {
+  Follower(ReplicaState self, StoredLog log, LogApplier client, int leader) {
     this.self = self;
     this.log = log;
     this.client = client;
@@ -36,28 +36,31 @@ final class Follower {
     return forgettable;
   }
 
-  void onAppend(Raft.Append append, Context context) {
-    findFork(append.history());
-    if (!mayMerelyLag(append.previous()) && self.hasCommittedFrom(fork, context.disk())) {
-      refuse(Math.max(append.previous().index(), append.commit()), context);
+  void onAppend(Raft.AppendEntries appendEntries, Context context) {
+    findFork(appendEntries.history());
+    if (!mayMerelyLag(appendEntries.previous()) && self.hasCommittedFrom(fork, context.disk())) {
+      refuse(Math.max(appendEntries.previous().index(), appendEntries.commit()), context);
       return;
-    } else if (!holds(append.previous())) {
-      reject(append.previous(), context);
+    } else if (!holds(appendEntries.previous())) {
+      reject(appendEntries.previous(), context);
       return;
     }
-    List<Entry> entries = admit(append.entries(), context);
-    store(append.previous(), entries, context);
-    verify(append.previous().index() + entries.size(), context);
-    log.commitUpTo(Math.min(append.commit(), verified));
-    forgettable = Math.max(forgettable, Math.min(append.forgettable(), verified));
-    if (append.cleared().filter(cleared -> cleared.incarnation() == self.incarnation()).isPresent()
+    List<RaftEntry> entries = admit(appendEntries.entries(), context);
+    store(appendEntries.previous(), entries, context);
+    verify(appendEntries.previous().index() + entries.size(), context);
+    log.commitUpTo(Math.min(appendEntries.commit(), verified));
+    forgettable = Math.max(forgettable, Math.min(appendEntries.forgettable(), verified));
+    if (appendEntries
+            .cleared()
+            .filter(cleared -> cleared.incarnation() == self.incarnation())
+            .isPresent()
         && client.hasCaughtUp()
         && self.floor().isHeldBy(log, context.disk())) {
-      self.becomeTrusted(append.cleared().orElseThrow(), context);
+      self.becomeTrusted(appendEntries.cleared().orElseThrow(), context);
     }
     // New entries are acknowledged once they are synced, but a read need not wait for the disk.
-    boolean urgent = append.entries().isEmpty() || append.round() > round;
-    round = Math.max(round, append.round());
+    boolean urgent = appendEntries.entries().isEmpty() || appendEntries.round() > round;
+    round = Math.max(round, appendEntries.round());
     if (urgent || verified <= log.durableIndex()) {
       acknowledge(context);
     }
@@ -67,8 +70,8 @@ final class Follower {
    * The old log is given up only once the client durably holds what replaces it: it may be one of
    * the two copies of a committed entry.
    */
-  void onInstall(Mark base, History history, Context context) {
-    findFork(history);
+  void onInstall(Configuration base, RecoveryHistory recoveryHistory, Context context) {
+    findFork(recoveryHistory);
     boolean replacesAll =
         base.index() > log.lastIndex() && base.position() > log.positionAt(log.lastIndex());
     if (!replacesAll && self.hasCommittedFrom(fork, context.disk())) {
@@ -78,7 +81,7 @@ final class Follower {
     if (!holds(base.point()) && client.hasSaved(base.position())) {
       log.restartFrom(base, context.disk());
       verified = Math.max(verified, base.index());
-      findFork(history);
+      findFork(recoveryHistory);
       context.mark("snapshot installed");
     }
     if (holds(base.point())) {
@@ -91,39 +94,40 @@ final class Follower {
   }
 
   /** A leader may have forgotten every origin of its own snapshot. */
-  private void findFork(History leaders) {
+  private void findFork(RecoveryHistory leaders) {
     fork = Math.max(log.history().forkFrom(leaders), verified + 1);
   }
 
   /** Such a log may lack the one origin that a leader names to a replica which once held it. */
-  private boolean mayMerelyLag(Point previous) {
+  private boolean mayMerelyLag(LogId previous) {
     return !log.holds(previous) && hintBelow(previous.index(), previous) >= log.base().index();
   }
 
-  private long hintBelow(long index, Point missing) {
-    return log.lastCandidateMatch(new Point(index - 1, missing.term()));
+  private long hintBelow(long index, LogId missing) {
+    return log.lastCandidateMatch(new LogId(index - 1, missing.term()));
   }
 
-  private boolean holds(Point point) {
-    return point.index() < fork && log.holds(point);
+  private boolean holds(LogId logId) {
+    return logId.index() < fork && log.holds(logId);
   }
 
   private void refuse(long index, Context context) {
     context.mark("leader of another history");
     self.becomeSuspect();
-    self.send(leader, new Raft.Foreign(self.term(), self.witness(), index), context);
+    self.send(leader, new Raft.HistoryMismatch(self.term(), self.witness(), index), context);
   }
 
   void acknowledge(Context context) {
     long matched = Math.min(verified, log.durableIndex());
-    self.send(leader, new Raft.Appended(self.term(), self.witness(), matched, round), context);
+    self.send(
+        leader, new Raft.AppendAccepted(self.term(), self.witness(), matched, round), context);
   }
 
   /**
    * A log that outruns its client would grow for ever, so it takes no more. To the leader they were
    * lost on the way: it tries again at its next beat, and in the end sends a snapshot instead.
    */
-  private List<Entry> admit(List<Entry> entries, Context context) {
+  private List<RaftEntry> admit(List<RaftEntry> entries, Context context) {
     if (!entries.isEmpty() && client.isSwamped()) {
       context.mark("entries refused");
       return List.of();
@@ -132,12 +136,15 @@ final class Follower {
   }
 
   /** Skips the entries that are here already, so that a late message never shortens the log. */
-  private void store(Point previous, List<Entry> entries, Context context) {
-    Point point = previous;
+  private void store(LogId previous, List<RaftEntry> entries, Context context) {
+    LogId logId = previous;
     for (int i = 0; i < entries.size(); i++) {
-      long before = point.index();
-      point = entries.get(i) instanceof Mark mark ? mark.point() : point.next();
-      if (!holds(point)) {
+      long before = logId.index();
+      logId =
+          entries.get(i) instanceof Configuration configuration
+              ? configuration.point()
+              : logId.next();
+      if (!holds(logId)) {
         Require.that(before >= verified, "a leader never changes its own log");
         if (before < log.lastIndex()) {
           context.mark("entries overwritten");
@@ -153,9 +160,10 @@ final class Follower {
     log.sync(context.disk());
   }
 
-  private void reject(Point missing, Context context) {
+  private void reject(LogId missing, Context context) {
     long hint = hintBelow(log.holds(missing) ? fork : missing.index(), missing);
-    var reply = new Raft.Rejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
+    var reply =
+        new Raft.AppendRejected(self.term(), self.witness(), missing.index(), log.pointAt(hint));
     self.send(leader, reply, context);
   }
 }

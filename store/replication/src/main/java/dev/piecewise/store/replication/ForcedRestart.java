@@ -5,7 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.replication.Entry.Mark;
+import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.List;
 
 /**
@@ -26,12 +26,12 @@ final class ForcedRestart {
    */
   private static final long GAP = 1L << 30;
 
-  private final Standing self;
+  private final ReplicaState self;
   private final StoredLog log;
-  private final Delivery client;
+  private final LogApplier client;
 
   /** The base of the new log. */
-  private final Mark target;
+  private final Configuration target;
 
   /** The client must not skip until a crash would resume this restart. */
   private boolean durable;
@@ -39,7 +39,7 @@ final class ForcedRestart {
   /** Whether the client may skip a gap. After a crash, the operator must say so again. */
   private boolean salvage;
 
-  private ForcedRestart(Standing self, StoredLog log, Delivery client, Mark target) {
+  private ForcedRestart(ReplicaState self, StoredLog log, LogApplier client, Configuration target) {
     this.self = self;
     this.log = log;
     this.client = client;
@@ -47,7 +47,11 @@ final class ForcedRestart {
   }
 
   static ForcedRestart begin(
-      Log.ForceRestart request, Standing self, StoredLog log, Delivery client, Context context) {
+      Log.ForceRestart request,
+      ReplicaState self,
+      StoredLog log,
+      LogApplier client,
+      Context context) {
     Require.ofSender(request.members().contains(self.node()), "a forced replica is a member");
     long own = Math.max(self.term(), Math.max(log.lastIndex(), client.applied()));
     long start = Math.max(own, request.highest()) + GAP;
@@ -56,20 +60,21 @@ final class ForcedRestart {
         Membership.of(request.members())
             .since(self.floor().membersEpoch())
             .since(log.members().epoch());
-    Mark target =
-        new Mark(start, start, start, members, log.lastMark().registrations(), log.history())
+    Configuration target =
+        new Configuration(
+                start, start, start, members, log.lastMark().registrations(), log.history())
             .asOrigin(true, context);
     self.enter(target.term(), context);
     context.disk().put(TARGET, target);
-    context.disk().sync(Reminder.Plain.RESTART_SYNCED);
+    context.disk().sync(ReplicaTimer.Plain.RESTART_SYNCED);
     var restart = new ForcedRestart(self, log, client, target);
     restart.salvage = request.salvage();
     return restart;
   }
 
   /** The restart that a crash interrupted, or null. */
-  static ForcedRestart resume(Standing self, StoredLog log, Delivery client, Disk disk) {
-    if (!(disk.get(TARGET) instanceof Mark target)) {
+  static ForcedRestart resume(ReplicaState self, StoredLog log, LogApplier client, Disk disk) {
+    if (!(disk.get(TARGET) instanceof Configuration target)) {
       return null;
     }
     var restart = new ForcedRestart(self, log, client, target);

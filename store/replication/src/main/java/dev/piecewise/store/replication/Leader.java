@@ -5,8 +5,8 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.replication.Entry.Command;
-import dev.piecewise.store.replication.Entry.Mark;
+import dev.piecewise.store.replication.RaftEntry.Command;
+import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -15,13 +15,13 @@ import java.util.function.IntPredicate;
 /** Leads for one term: appends, commits, confirms its reign, and clears suspects. */
 final class Leader {
   private final ReplicationSettings.Timing timing;
-  private final Standing self;
+  private final ReplicaState self;
   private final StoredLog log;
-  private final Delivery client;
-  private final Peers peers;
-  private final Succession succession;
-  private final Understudy understudy;
-  private final Throttle throttle = new Throttle();
+  private final LogApplier client;
+  private final ProgressTracker progressTracker;
+  private final Reconfiguration reconfiguration;
+  private final DeferredFollower deferredFollower;
+  private final ProposalThrottle proposalThrottle = new ProposalThrottle();
 
   /** The mark that opens this term. Earlier entries commit only together with it (§3.6.2). */
   private final long openingIndex;
@@ -34,38 +34,38 @@ final class Leader {
 
   private long roundConfirmed;
 
-  Leader(ReplicationSettings settings, Standing self, StoredLog log, Delivery client) {
+  Leader(ReplicationSettings settings, ReplicaState self, StoredLog log, LogApplier client) {
     this.timing = settings.timing();
     this.self = self;
     this.log = log;
     this.client = client;
-    peers = new Peers(settings, self, log, client.budget());
-    succession = new Succession(timing.handBackBeats(), self, log, peers);
-    understudy = new Understudy(settings, peers);
+    progressTracker = new ProgressTracker(settings, self, log, client.budget());
+    reconfiguration = new Reconfiguration(timing.handBackBeats(), self, log, progressTracker);
+    deferredFollower = new DeferredFollower(settings, progressTracker);
     openingIndex = log.lastIndex() + 1;
   }
 
   /** The voters started before the opening mark is written, so it can register them. */
-  void begin(Collection<Witness> voters, Context context) {
-    peers.track(List.of(), context);
+  void begin(Collection<ReplicaIncarnation> voters, Context context) {
+    progressTracker.track(List.of(), context);
     voters.stream()
-        .filter(voter -> peers.at(voter.node()) != null)
-        .forEach(voter -> peers.at(voter.node()).meetVoter(voter, context.disk()));
+        .filter(voter -> progressTracker.at(voter.node()) != null)
+        .forEach(voter -> progressTracker.at(voter.node()).meetVoter(voter, context.disk()));
     var present = new ArrayList<>(voters);
     present.add(self.witness());
-    Mark opening = nextMark(log.members()).registering(present);
+    Configuration opening = nextMark(log.members()).registering(present);
     IntPredicate keptRunning =
         node -> voters.stream().anyMatch(voter -> voter.node() == node && !voter.isSuspect());
     boolean isOrigin = !log.members().isQuorum(keptRunning, keptRunning);
     append(isOrigin ? opening.asOrigin(false, context) : opening, context);
-    context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
+    context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
   }
 
   void end(Context context) {
-    context.cancel(Reminder.Plain.HEARTBEAT);
-    context.cancel(Reminder.Plain.FLUSH);
-    understudy.stopGathering(context);
-    peers.all().forEach(peer -> peer.unwatch(context));
+    context.cancel(ReplicaTimer.Plain.HEARTBEAT);
+    context.cancel(ReplicaTimer.Plain.FLUSH);
+    deferredFollower.stopGathering(context);
+    progressTracker.all().forEach(followerProgress -> followerProgress.unwatch(context));
   }
 
   /** Whether this leader knows all that was committed before it. */
@@ -74,50 +74,52 @@ final class Leader {
   }
 
   boolean hasReachableQuorum() {
-    return peers.hasReachableQuorum();
+    return progressTracker.hasReachableQuorum();
   }
 
   long forgettable() {
-    return peers.forgettable();
+    return progressTracker.forgettable();
   }
 
   int heir() {
-    return succession.heir();
+    return reconfiguration.heir();
   }
 
   /** The peers that should hold everything that this log has forgotten. */
   List<Integer> sources() {
-    return peers.all().stream()
-        .filter(peer -> peer.matched() >= log.base().index())
-        .map(Peer::node)
+    return progressTracker.all().stream()
+        .filter(followerProgress -> followerProgress.matched() >= log.base().index())
+        .map(FollowerProgress::node)
         .toList();
   }
 
   void propose(Object value, Context context) {
-    throttle.add(new Command(value));
+    proposalThrottle.add(new Command(value));
     appendProposals(context);
   }
 
   private void appendProposals(Context context) {
-    for (Command command = throttle.next(); command != null; command = throttle.next()) {
+    for (Command command = proposalThrottle.next();
+        command != null;
+        command = proposalThrottle.next()) {
       log.appendAfter(log.lastIndex(), List.of(command), context.disk());
-      context.soon(Reminder.Plain.FLUSH);
+      context.soon(ReplicaTimer.Plain.FLUSH);
     }
-    if (throttle.isHolding()) {
+    if (proposalThrottle.isHolding()) {
       context.mark("writes slowed for a copy");
     }
   }
 
-  void onCopied(Log.Copied piece) {
-    if (peers.at(piece.copier()) != null) {
-      peers.at(piece.copier()).onCopied(piece);
+  void onCopied(Log.SnapshotChunkSent piece) {
+    if (progressTracker.at(piece.copier()) != null) {
+      progressTracker.at(piece.copier()).onCopied(piece);
     }
   }
 
   void confirm(long id, Context context) {
     Require.ofSender(id > round, "within a reign, the ids to confirm rise");
     round = id;
-    context.soon(Reminder.Plain.FLUSH);
+    context.soon(ReplicaTimer.Plain.FLUSH);
   }
 
   /** The mark makes even a request for the present members wait for a commit. */
@@ -125,59 +127,61 @@ final class Leader {
     Require.ofSender(
         !members.isEmpty() && members.stream().distinct().count() == members.size(),
         "members are one or more different nodes");
-    peers.track(members, context);
-    appendMark(succession.want(members, epoch), context);
+    progressTracker.track(members, context);
+    appendMark(reconfiguration.want(members, epoch), context);
   }
 
   void keepLead(boolean keep) {
-    succession.keepLead(keep);
+    reconfiguration.keepLead(keep);
   }
 
   /** The leader's own sync runs alongside those of its followers (§10.2.1). */
   void flush(Context context) {
     log.sync(context.disk());
-    if (succession.isIdle()) {
-      understudy.gather(context);
+    if (reconfiguration.isIdle()) {
+      deferredFollower.gather(context);
     }
     pump(context);
   }
 
   /** Sends what was held back. */
   void release(Context context) {
-    if (understudy.stopGathering(context)) {
+    if (deferredFollower.stopGathering(context)) {
       pump(context);
     }
   }
 
   long heldBack() {
-    return understudy.heldBack();
+    return deferredFollower.heldBack();
   }
 
   private void pump(Context context) {
-    Peer.News news = news();
-    peers.all().forEach(peer -> pump(peer, news, context));
+    FollowerProgress.News news = news();
+    progressTracker.all().forEach(followerProgress -> pump(followerProgress, news, context));
   }
 
-  private void pump(Peer peer, Peer.News news, Context context) {
-    if (!understudy.isWaiting(peer)) {
-      peer.pump(news, context);
+  private void pump(
+      FollowerProgress followerProgress, FollowerProgress.News news, Context context) {
+    if (!deferredFollower.isWaiting(followerProgress)) {
+      followerProgress.pump(news, context);
     }
   }
 
   void onReply(Raft.Reply reply, Context context) {
-    Peer peer = peers.at(reply.from().node());
-    if (peer == null) {
+    FollowerProgress followerProgress = progressTracker.at(reply.from().node());
+    if (followerProgress == null) {
       return;
     }
-    peer.meet(reply.from(), context.disk());
-    peer.onReply(reply, news(), context);
-    if (shouldRegister(reply, peer, context)) {
+    followerProgress.meet(reply.from(), context.disk());
+    followerProgress.onReply(reply, news(), context);
+    if (shouldRegister(reply, followerProgress, context)) {
       append(nextMark(log.members()).registering(List.of(reply.from())), context);
     }
-    pump(peer, news(), context);
+    pump(followerProgress, news(), context);
     long concluded = log.commitIndex() + roundConfirmed;
     advance(context);
-    if (log.commitIndex() + roundConfirmed > concluded && understudy.onDecisive(peer, context)) {
+    if (log.commitIndex() + roundConfirmed > concluded
+        && deferredFollower.onDecisive(followerProgress, context)) {
       pump(context);
     }
   }
@@ -187,10 +191,11 @@ final class Leader {
    * written since that peer started has committed, or lacks only the peer's own acknowledgement. A
    * table that is ahead gets no such benefit: it may be the last copy of this very history.
    */
-  private boolean goesOnWithout(Peer peer) {
-    long registered = Math.max(openingIndex, log.lastMark().epochOf(peer.node()));
+  private boolean goesOnWithout(FollowerProgress followerProgress) {
+    long registered = Math.max(openingIndex, log.lastMark().epochOf(followerProgress.node()));
     return log.commitIndex() >= registered
-        || (peer.isForeign() && peers.allButOneHold(peer.node(), registered));
+        || (followerProgress.isForeign()
+            && progressTracker.allButOneHold(followerProgress.node(), registered));
   }
 
   /**
@@ -198,27 +203,28 @@ final class Leader {
    * the sender must have been alive after the present registration was written. A fenced process
    * gets its place back only if that can commit, or it would stop a log that works.
    */
-  private boolean shouldRegister(Raft.Reply reply, Peer peer, Context context) {
-    Mark last = log.lastMark();
-    if (!last.lacks(reply.from()) || reply.index() < last.epochOf(peer.node())) {
+  private boolean shouldRegister(
+      Raft.Reply reply, FollowerProgress followerProgress, Context context) {
+    Configuration last = log.lastMark();
+    if (!last.lacks(reply.from()) || reply.index() < last.epochOf(followerProgress.node())) {
       return false;
     }
-    if (peer.isFenced()) {
+    if (followerProgress.isFenced()) {
       context.mark("fenced replica answered");
-      return peers.hasReachableQuorumWithout(peer.node());
+      return progressTracker.hasReachableQuorumWithout(followerProgress.node());
     }
     return true;
   }
 
   /** Whoever polls has restarted or lost sight of this leader, and need not wait for a beat. */
   void onPoll(int node, Context context) {
-    if (peers.at(node) != null) {
-      peers.at(node).ping(news(), context);
+    if (progressTracker.at(node) != null) {
+      progressTracker.at(node).ping(news(), context);
     }
   }
 
   void onSuspected(int node) {
-    peers.at(node).onSuspected();
+    progressTracker.at(node).onSuspected();
   }
 
   /**
@@ -227,13 +233,14 @@ final class Leader {
    */
   int beat(Context context) {
     release(context);
-    int successor = client.isWhole() ? succession.preferredIfReady() : succession.deputy();
+    int successor =
+        client.isWhole() ? reconfiguration.preferredIfReady() : reconfiguration.deputy();
     if (successor == NOBODY) {
-      Peer.News news = news();
-      peers.all().forEach(peer -> peer.beat(news, context));
-      throttle.beat(peers.bytesPerBeat());
+      FollowerProgress.News news = news();
+      progressTracker.all().forEach(followerProgress -> followerProgress.beat(news, context));
+      proposalThrottle.beat(progressTracker.bytesPerBeat());
       appendProposals(context);
-      context.setTimer(Reminder.Plain.HEARTBEAT, timing.heartbeat());
+      context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
     } else if (!client.isWhole()) {
       context.mark("lead left to a deputy");
     }
@@ -243,19 +250,19 @@ final class Leader {
   /** Draws every conclusion that the answers so far allow. */
   void advance(Context context) {
     do {
-      long held = peers.reachedByQuorum(log.durableIndex(), Peer::matched);
+      long held = progressTracker.reachedByQuorum(log.durableIndex(), FollowerProgress::matched);
       if (held >= openingIndex) {
         log.commitUpTo(held);
       }
     } while (clearSuspects(context));
     if (self.isForced()
         && self.isTrusted()
-        && peers.all().stream().allMatch(Peer::knowsItIsTrusted)) {
+        && progressTracker.all().stream().allMatch(FollowerProgress::knowsItIsTrusted)) {
       self.endRecovery();
     }
-    for (Peer peer : peers.all()) {
-      if (peer.mayBeDisowned() && goesOnWithout(peer)) {
-        peer.disown(context);
+    for (FollowerProgress followerProgress : progressTracker.all()) {
+      if (followerProgress.mayBeDisowned() && goesOnWithout(followerProgress)) {
+        followerProgress.disown(context);
       }
     }
     confirmReign(context);
@@ -272,9 +279,9 @@ final class Leader {
       self.becomeTrusted(log.lastMark().registrationOf(self.node()), context);
       any = self.isTrusted();
     }
-    for (Peer peer : peers.all()) {
-      if (peer.tryToClear()) {
-        peer.ping(news(), context);
+    for (FollowerProgress followerProgress : progressTracker.all()) {
+      if (followerProgress.tryToClear()) {
+        followerProgress.ping(news(), context);
         any = true;
       }
     }
@@ -283,7 +290,7 @@ final class Leader {
 
   private void confirmReign(Context context) {
     if (roundConfirmed < round) {
-      long answered = peers.reachedByQuorum(round, Peer::roundAnswered);
+      long answered = progressTracker.reachedByQuorum(round, FollowerProgress::roundAnswered);
       if (answered > roundConfirmed) {
         roundConfirmed = answered;
         client.confirmed(answered, context);
@@ -292,15 +299,15 @@ final class Leader {
   }
 
   private void moveMembers(Context context) {
-    if (succession.isAchieved()) {
-      client.membersChanged(succession.wanted(), succession.wantedEpoch(), context);
-      succession.finish();
+    if (reconfiguration.isAchieved()) {
+      client.membersChanged(reconfiguration.wanted(), reconfiguration.wantedEpoch(), context);
+      reconfiguration.finish();
       context.mark("members changed");
     }
-    Membership next = succession.nextStep();
+    Membership next = reconfiguration.nextStep();
     if (next != null) {
       appendMark(next, context);
-      peers.track(succession.wanted(), context);
+      progressTracker.track(reconfiguration.wanted(), context);
     }
   }
 
@@ -308,9 +315,9 @@ final class Leader {
     append(nextMark(members), context);
   }
 
-  private Mark nextMark(Membership members) {
+  private Configuration nextMark(Membership members) {
     long last = log.lastIndex();
-    return new Mark(
+    return new Configuration(
         last + 1,
         self.term(),
         log.positionAt(last),
@@ -320,14 +327,14 @@ final class Leader {
         log.cited());
   }
 
-  private void append(Mark mark, Context context) {
-    log.appendAfter(log.lastIndex(), List.of(mark), context.disk());
-    understudy.stopGathering(context);
+  private void append(Configuration configuration, Context context) {
+    log.appendAfter(log.lastIndex(), List.of(configuration), context.disk());
+    deferredFollower.stopGathering(context);
     log.sync(context.disk());
     pump(context);
   }
 
-  private Peer.News news() {
-    return new Peer.News(peers.forgettable(), round, roundConfirmed < round);
+  private FollowerProgress.News news() {
+    return new FollowerProgress.News(progressTracker.forgettable(), round, roundConfirmed < round);
   }
 }

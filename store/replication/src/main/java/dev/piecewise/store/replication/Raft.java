@@ -17,25 +17,28 @@ public final class Raft {
    *
    * @param history as far as the candidate knows it to be committed
    */
-  public record Poll(long term, int candidate, Point last, History history) implements Message {}
+  public record PreVoteRequest(long term, int candidate, LogId last, RecoveryHistory history)
+      implements Message {}
 
-  /** Yes to a {@link Poll}. A no is silence. */
-  public record Support(long term, Witness from) implements Message {}
+  /** Yes to a {@link PreVoteRequest}. A no is silence. */
+  public record PreVote(long term, ReplicaIncarnation from) implements Message {}
 
-  public record VoteRequest(long term, int candidate, long incarnation, Point last, History history)
+  public record VoteRequest(
+      long term, int candidate, long incarnation, LogId last, RecoveryHistory history)
       implements Message {}
 
   /**
    * A vote for one start of a candidate. With an older disk it could stand in the same term again,
    * on a shorter log.
    */
-  public record Vote(long term, long candidateIncarnation, Witness from) implements Message {}
+  public record Vote(long term, long candidateIncarnation, ReplicaIncarnation from)
+      implements Message {}
 
   /** The leader has stepped down, and the receiver should stand at once (§3.10). */
-  public record Handover(long term) implements Message {}
+  public record TimeoutNow(long term) implements Message {}
 
   /** The sender of the message that this answers is in an earlier term. */
-  public record Outdated(long term) implements Message {}
+  public record StaleTerm(long term) implements Message {}
 
   /**
    * Entries that follow {@code previous}; with none, it is a heartbeat. Everything else that a
@@ -46,37 +49,39 @@ public final class Raft {
    * @param cleared the registration of the receiver, once that has committed and until it knows
    * @param history the leader's, or as much of it as the receiver may lack
    */
-  public record Append(
+  public record AppendEntries(
       long term,
       int leader,
-      Point previous,
-      List<Entry> entries,
+      LogId previous,
+      List<RaftEntry> entries,
       long commit,
       long forgettable,
       long round,
-      Optional<Registration> cleared,
-      History history)
+      Optional<IncarnationRecord> cleared,
+      RecoveryHistory history)
       implements Message {}
 
   /** The leader's log starts after {@code base}, and the receiver seems to be behind that. */
-  public record Install(long term, int leader, Entry.Mark base, History history)
+  public record InstallSnapshot(
+      long term, int leader, RaftEntry.Configuration base, RecoveryHistory history)
       implements Message {}
 
   /** The log has gone on without this start of the receiver, which holds another history. */
-  public record Disown(long term, long incarnation) implements Message {}
+  public record EvictDiverged(long term, long incarnation) implements Message {}
 
   /** A follower's answer to its leader. */
   public sealed interface Reply extends Message {
     long term();
 
-    Witness from();
+    ReplicaIncarnation from();
 
     /** An index that the leader's log had reached before this answer was sent. */
     long index();
   }
 
   /** The follower durably holds the leader's log up to {@code matched}. */
-  public record Appended(long term, Witness from, long matched, long round) implements Reply {
+  public record AppendAccepted(long term, ReplicaIncarnation from, long matched, long round)
+      implements Reply {
     @Override
     public long index() {
       return matched;
@@ -84,8 +89,9 @@ public final class Raft {
   }
 
   /** The follower has committed entries of another history, and can take none of this one. */
-  public record Foreign(long term, Witness from, long index) implements Reply {}
+  public record HistoryMismatch(long term, ReplicaIncarnation from, long index) implements Reply {}
 
   /** The follower lacks the leader's entry at {@code index}, and cannot match past {@code hint}. */
-  public record Rejected(long term, Witness from, long index, Point hint) implements Reply {}
+  public record AppendRejected(long term, ReplicaIncarnation from, long index, LogId hint)
+      implements Reply {}
 }

@@ -8,9 +8,9 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.replication.Reminder.Plain;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.replication.ReplicaTimer.Plain;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -26,9 +26,9 @@ public final class Replica implements Machine<Object> {
   private final long place;
   private final boolean hasOwner;
   private final OptionalInt shard;
-  private Standing self;
+  private ReplicaState self;
   private StoredLog log;
-  private Delivery client;
+  private LogApplier client;
   private Election election;
 
   // At most one of these is set.
@@ -41,19 +41,22 @@ public final class Replica implements Machine<Object> {
   /** Null unless a forced restart is under way. It then has no role, and hears no peer. */
   private ForcedRestart restart;
 
-  /** A replica whose owner sends {@link Log.Listed}. */
+  /** A replica whose owner sends {@link Log.ListedInTopology}. */
   public Replica(ReplicationSettings settings) {
     this(settings, StoredLog.ANYWHERE);
   }
 
-  /** The same, at a {@linkplain Witness#place place} that a copy of its disk would not have. */
+  /**
+   * The same, at a {@linkplain ReplicaIncarnation#place place} that a copy of its disk would not
+   * have.
+   */
   public Replica(ReplicationSettings settings, long place) {
     this(settings, place, true, OptionalInt.empty());
   }
 
   /**
-   * The same, for a log that others may {@linkplain Log.Begins cite} as that of this shard. A
-   * negative number is no shard's.
+   * The same, for a log that others may {@linkplain Log.LeadershipStart cite} as that of this
+   * shard. A negative number is no shard's.
    */
   public Replica(ReplicationSettings settings, long place, int shard) {
     this(settings, place, true, shard < 0 ? OptionalInt.empty() : OptionalInt.of(shard));
@@ -111,43 +114,43 @@ public final class Replica implements Machine<Object> {
     }
     return leader != null || follower != null || self.isCorroborated()
         ? List.of()
-        : log.citations().uncorroborated().stream().map(Citation::shard).toList();
+        : log.citations().uncorroborated().stream().map(LogDependency::shard).toList();
   }
 
   /** The last entry that this replica knows to be committed. */
-  public Point committed() {
+  public LogId committed() {
     return log.pointAt(log.commitIndex());
   }
 
-  public Point last() {
+  public LogId last() {
     return log.pointAt(log.lastIndex());
   }
 
   /** The last entry that a crash would leave, counting a snapshot that the client has saved. */
-  public Point lastDurable() {
+  public LogId lastDurable() {
     return log.pointAt(Math.max(log.durableIndex(), log.base().index()));
   }
 
   /** Whether this replica has a committed entry, or has had it and forgotten it. */
-  public boolean holds(Point committed) {
+  public boolean holds(LogId committed) {
     return log.holds(committed);
   }
 
   /** For operators: the command at a position, committed or not, if the log holds it. */
   public Optional<Object> commandAt(long position, Disk disk) {
     return position > log.base().position() && position <= log.positionAt(log.lastIndex())
-        ? Optional.of(((Entry.Command) log.entryAt(log.indexOf(position), disk)).value())
+        ? Optional.of(((RaftEntry.Command) log.entryAt(log.indexOf(position), disk)).value())
         : Optional.empty();
   }
 
   @Override
   public void start(Context context) {
     log = new StoredLog(place, context.disk());
-    self = new Standing(log, shard, context);
+    self = new ReplicaState(log, shard, context);
     if (!hasOwner) {
-      self.becomeListed(new Log.Listed(0, List.of()));
+      self.becomeListed(new Log.ListedInTopology(0, List.of()));
     }
-    client = new Delivery(settings, log);
+    client = new LogApplier(settings, log);
     election = new Election(settings.timing(), self, log);
     restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
@@ -176,7 +179,7 @@ public final class Replica implements Machine<Object> {
       retire(reminder, context);
       return;
     }
-    switch ((Reminder) reminder) {
+    switch ((ReplicaTimer) reminder) {
       case Plain.ERASED -> throw new BrokenPromise("only a retired replica is erased");
       case Plain.TIMEOUT, Plain.LEADER_SUSPECTED -> seekLeader(context);
       case Plain.HEARTBEAT -> beat(context);
@@ -188,18 +191,18 @@ public final class Replica implements Machine<Object> {
       case Plain.GATHERED -> leader.release(context);
       case Plain.RESTART_SYNCED -> restart.onSynced();
       case Plain.ENTRIES_SYNCED -> onSynced(context);
-      case Reminder.Refilled(var cleared) -> {
+      case ReplicaTimer.Refilled(var cleared) -> {
         log.onRefilled();
         self.becomeTrusted(cleared, context);
         onStandingChanged(context);
       }
-      case Reminder.FollowerSuspected(int node) -> {
+      case ReplicaTimer.FollowerSuspected(int node) -> {
         leader.onSuspected(node);
         stepDownIfCutOff(context);
       }
-      case Reminder.CandidacySynced(long term) ->
+      case ReplicaTimer.CandidacySynced(long term) ->
           leadIf(election.onCandidacySynced(term, context), context);
-      case Reminder.VoteSynced(int candidate, var vote) -> self.send(candidate, vote, context);
+      case ReplicaTimer.VoteSynced(int candidate, var vote) -> self.send(candidate, vote, context);
     }
     settle(context);
   }
@@ -214,38 +217,45 @@ public final class Replica implements Machine<Object> {
           leader.advance(context);
         }
       }
-      case Log.Taken(long position) -> client.onTaken(position);
-      case Log.Saved(long position) -> client.onSaved(position);
+      case Log.Applied(long position) -> client.onTaken(position);
+      case Log.Checkpointed(long position) -> client.onSaved(position);
       case Log.Propose(long reign, Object command) when client.isIn(reign) ->
           leader.propose(command, context);
-      case Log.Confirm(long reign, long id) when client.isIn(reign) -> leader.confirm(id, context);
+      case Log.ConfirmLeadership(long reign, long id) when client.isIn(reign) ->
+          leader.confirm(id, context);
       case Log.ChangeMembers(long reign, var members, long epoch) when client.isIn(reign) ->
           leader.changeMembers(members, epoch, context);
-      case Log.KeepLead(long reign, boolean keep) when client.isIn(reign) -> leader.keepLead(keep);
-      case Log.Copied piece when client.isIn(piece.reign()) -> leader.onCopied(piece);
-      case Log.Propose _, Log.Confirm _, Log.ChangeMembers _, Log.KeepLead _, Log.Copied _ -> {}
-      case Log.Found(List<Integer> members) -> {
+      case Log.KeepLeadership(long reign, boolean keep) when client.isIn(reign) ->
+          leader.keepLead(keep);
+      case Log.SnapshotChunkSent piece when client.isIn(piece.reign()) -> leader.onCopied(piece);
+      case Log.Propose _,
+          Log.ConfirmLeadership _,
+          Log.ChangeMembers _,
+          Log.KeepLeadership _,
+          Log.SnapshotChunkSent _ -> {}
+      case Log.Bootstrap(List<Integer> members) -> {
         if (restart == null && log.found(members, context.disk()) && follower == null) {
           election.start(context);
         }
       }
-      case Log.Listed listing -> {
+      case Log.ListedInTopology listing -> {
         self.becomeListed(listing);
         onStandingChanged(context);
       }
-      case Log.Corroborate(var origin, int node) -> {
+      case Log.VerifyDependency(var origin, int node) -> {
         if (log.members().includes(self.node())) {
           log.reachSince(origin)
-              .ifPresent(it -> context.send(context.self(Log.OWNER), new Log.Holds(it, node)));
+              .ifPresent(
+                  it -> context.send(context.self(Log.OWNER), new Log.HeldPosition(it, node)));
         }
       }
-      case Log.Corroborated(var cited) -> {
+      case Log.DependenciesVerified(var cited) -> {
         log.citations().corroborate(cited);
         if (self.isCorroborated()) {
           onStandingChanged(context);
         }
       }
-      case Log.Canvass(var ends, var against, int node, long round) -> {
+      case Log.RollbackCheck(var ends, var against, int node, long round) -> {
         List<Integer> shards =
             Stream.concat(against.stream(), log.citations().missingFrom(ends).stream())
                 .distinct()
@@ -256,10 +266,11 @@ public final class Replica implements Machine<Object> {
         }
         boolean reigning = leader != null && client.isReigning();
         var answer =
-            new Log.Objections(shards, self.isTrusted(), self.term(), reigning, node, round);
+            new Log.RollbackCheckReply(
+                shards, self.isTrusted(), self.term(), reigning, node, round);
         context.send(context.self(Log.OWNER), answer);
       }
-      case Log.Canvassed outcome -> election.onCanvassed(outcome, context);
+      case Log.RollbackCheckResult outcome -> election.onCanvassed(outcome, context);
       case Log.ForceIfUnchanged(long term, long stored, var order) -> {
         if (stored == log.positionAt(log.lastIndex()) && (order.salvage() || term == self.term())) {
           force(order, context);
@@ -307,20 +318,24 @@ public final class Replica implements Machine<Object> {
 
   private void hear(Raft.Message message, Context context) {
     switch (message) {
-      case Raft.Append append -> {
-        if (follow(append.term(), append.leader(), append.entries().isEmpty(), context)) {
-          follower.onAppend(append, context);
+      case Raft.AppendEntries appendEntries -> {
+        if (follow(
+            appendEntries.term(),
+            appendEntries.leader(),
+            appendEntries.entries().isEmpty(),
+            context)) {
+          follower.onAppend(appendEntries, context);
         }
       }
-      case Raft.Install install -> {
-        if (follow(install.term(), install.leader(), true, context)) {
-          client.follow(install.leader(), context);
-          follower.onInstall(install.base(), install.history(), context);
+      case Raft.InstallSnapshot installSnapshot -> {
+        if (follow(installSnapshot.term(), installSnapshot.leader(), true, context)) {
+          client.follow(installSnapshot.leader(), context);
+          follower.onInstall(installSnapshot.base(), installSnapshot.history(), context);
         }
       }
-      case Raft.Disown(long term, long incarnation) -> {
+      case Raft.EvictDiverged(long term, long incarnation) -> {
         if (hasOwner && term == self.term() && incarnation == self.incarnation()) {
-          context.send(context.self(Log.OWNER), new Log.Estranged());
+          context.send(context.self(Log.OWNER), new Log.HistoryDiverged());
         }
       }
       case Raft.Reply reply -> {
@@ -328,20 +343,20 @@ public final class Replica implements Machine<Object> {
           leader.onReply(reply, context);
         }
       }
-      case Raft.Poll poll -> onPoll(poll, context);
-      case Raft.Support support -> election.onSupport(support, context);
+      case Raft.PreVoteRequest preVoteRequest -> onPoll(preVoteRequest, context);
+      case Raft.PreVote preVote -> election.onSupport(preVote, context);
       case Raft.VoteRequest request -> {
         if (catchUpWith(request.term(), context)) {
           election.onVoteRequest(request, context);
         }
       }
       case Raft.Vote vote -> leadIf(election.onVote(vote, context), context);
-      case Raft.Outdated(long term) -> {
+      case Raft.StaleTerm(long term) -> {
         if (catchUpWith(term, context)) {
           election.poll(context);
         }
       }
-      case Raft.Handover(long term) -> {
+      case Raft.TimeoutNow(long term) -> {
         if (term == self.term()) {
           dropRole(context);
           election.onHandover(context);
@@ -351,15 +366,16 @@ public final class Replica implements Machine<Object> {
   }
 
   /** A replica with a leader supports nobody else (§4.2.3), unless the leader itself is polling. */
-  private void onPoll(Raft.Poll poll, Context context) {
+  private void onPoll(Raft.PreVoteRequest preVoteRequest, Context context) {
     if (leader != null) {
-      leader.onPoll(poll.candidate(), context);
+      leader.onPoll(preVoteRequest.candidate(), context);
     } else if (follower == null
-        || (poll.candidate() == follower.leader() && poll.term() > self.term())) {
+        || (preVoteRequest.candidate() == follower.leader()
+            && preVoteRequest.term() > self.term())) {
       if (follower != null) {
         dropRole(context);
       }
-      election.onPoll(poll, context);
+      election.onPoll(preVoteRequest, context);
     }
   }
 
@@ -378,7 +394,7 @@ public final class Replica implements Machine<Object> {
    */
   private boolean follow(long term, int sender, boolean isBeat, Context context) {
     if (term < self.term()) {
-      self.send(sender, new Raft.Outdated(self.term()), context);
+      self.send(sender, new Raft.StaleTerm(self.term()), context);
       return false;
     }
     catchUpWith(term, context);
@@ -416,7 +432,7 @@ public final class Replica implements Machine<Object> {
       leader = new Leader(settings, self, log, client);
       leader.begin(voters, context);
       if (hasOwner && log.history().origins().size() > 1) {
-        context.send(context.self(Log.OWNER), new Log.Resumed(log.history().origins()));
+        context.send(context.self(Log.OWNER), new Log.RecoveredFromDisks(log.history().origins()));
       }
     }
   }
@@ -439,7 +455,7 @@ public final class Replica implements Machine<Object> {
   private void handOverTo(int successor, Context context) {
     if (successor != NOBODY) {
       context.mark("lead handed over");
-      self.send(successor, new Raft.Handover(self.term()), context);
+      self.send(successor, new Raft.TimeoutNow(self.term()), context);
       dropRole(context);
       client.follow(NOBODY, context);
     }

@@ -1,6 +1,6 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,9 +42,9 @@ public record ReplicaStatus(
     boolean fetching,
     boolean forcing,
     Membership members,
-    List<Registration> registrations,
-    History history,
-    Optional<Origin> origin,
+    List<IncarnationRecord> registrations,
+    RecoveryHistory history,
+    Optional<RecoveryPoint> origin,
     long baseIndex,
     long commitIndex,
     long durableIndex,

@@ -12,7 +12,7 @@ public final class Replication {
   public static final List<Interface<?>> INTERFACES = List.of(Log.REPLICA, Raft.PEER);
 
   /** The types that a replica stores, besides its client's commands. */
-  public static final List<Class<?>> STORED_TYPES = List.of(Entry.class);
+  public static final List<Class<?>> STORED_TYPES = List.of(RaftEntry.class);
 
   /** The pool for the entries that a node's replicas keep on disk for followers that lag. */
   public static final String KEPT_LOG = "kept log";
@@ -37,13 +37,15 @@ public final class Replication {
    * would have if a first leader had committed one command, and all had saved and forgotten it.
    */
   public static Map<Bytes, Object> rowsAfterFirstCommand(List<Integer> members) {
-    var base = new Entry.Mark(2, 1, 1, Membership.of(members), List.of(), History.NONE);
-    return Map.of(StoredLog.BASE, base, Standing.TERM, base.term());
+    var base =
+        new RaftEntry.Configuration(
+            2, 1, 1, Membership.of(members), List.of(), RecoveryHistory.NONE);
+    return Map.of(StoredLog.BASE, base, ReplicaState.TERM, base.term());
   }
 
   /** The term on a replica's disk. */
   public static long termIn(Map<Bytes, Object> rows) {
-    return Standing.termIn(rows::get);
+    return ReplicaState.termIn(rows::get);
   }
 
   /** The entry at an index on a replica's disk, or null. */

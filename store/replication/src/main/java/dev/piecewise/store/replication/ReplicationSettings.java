@@ -51,7 +51,7 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
    * @param patience how long a follower waits for its leader, before a random extra
    * @param retry the first wait between attempts at election; it doubles up to a few times {@code
    *     patience}
-   * @param gathering how long entries are held back from the {@link Understudy}
+   * @param gathering how long entries are held back from the {@link DeferredFollower}
    * @param silentBeats how many unanswered heartbeats make a follower count as unreachable
    * @param handBackBeats for how many heartbeats the preferred leader must keep up before it is
    *     handed the lead; 0 for never
@@ -70,7 +70,7 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
    * @param window how many messages of entries may be on their way to one follower
    * @param backlog how many commands may wait for a follower's client; at least {@link Log#PACE}
    * @param backlogBytes no more are added once they are this large; at least {@link Log#PACE_BYTES}
-   * @param gathered how many entries may be held back from the {@link Understudy}
+   * @param gathered how many entries may be held back from the {@link DeferredFollower}
    */
   public record Batching(
       int entries, int bytes, int window, int backlog, int backlogBytes, int gathered) {}

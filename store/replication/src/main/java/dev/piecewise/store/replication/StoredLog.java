@@ -3,10 +3,10 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Citation;
-import dev.piecewise.store.contracts.log.Origin;
-import dev.piecewise.store.replication.Entry.Command;
-import dev.piecewise.store.replication.Entry.Mark;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.replication.RaftEntry.Command;
+import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +31,18 @@ final class StoredLog {
   static final long ANYWHERE = 0;
 
   /** By index. The first is the base: it stands for all entries up to its own, all committed. */
-  private final TreeMap<Long, Mark> marks = new TreeMap<>();
+  private final TreeMap<Long, Configuration> marks = new TreeMap<>();
 
   /** The first and last of the marks, which nearly every step asks for. */
-  private Mark base;
+  private Configuration base;
 
-  private Mark lastMark;
+  private Configuration lastMark;
 
   /** The last entries, in order. */
-  private final List<Entry> recent = new ArrayList<>();
+  private final List<RaftEntry> recent = new ArrayList<>();
 
   private final EntrySizes sizes;
-  private final Citations citations;
+  private final LogDependencies logDependencies;
 
   /**
    * What each unfinished sync will make durable, oldest first. Overwriting entries lowers these, or
@@ -51,7 +51,7 @@ final class StoredLog {
   private final List<Long> syncing = new ArrayList<>();
 
   /** Where this log ended when it was last erased, or null if it never was. */
-  private final Mark floor;
+  private final Configuration floor;
 
   /**
    * Whether this log began with nothing, and may still lack what an earlier one held. It is stored
@@ -77,17 +77,17 @@ final class StoredLog {
 
   StoredLog(long place, Disk disk) {
     this.place = place;
-    base = disk.get(BASE) instanceof Mark stored ? stored : origin(Membership.UNKNOWN);
+    base = disk.get(BASE) instanceof Configuration stored ? stored : origin(Membership.UNKNOWN);
     marks.put(base.index(), base);
     for (var row : disk.scan(key(MARKS, 0), key(MARKS, Long.MAX_VALUE), Integer.MAX_VALUE)) {
-      var mark = (Mark) row.value();
-      marks.put(mark.index(), mark);
+      var configuration = (Configuration) row.value();
+      marks.put(configuration.index(), configuration);
     }
     lastMark = marks.get(marks.lastKey());
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
-    citations = new Citations(disk);
-    floor = (Mark) disk.get(FLOOR);
+    logDependencies = new LogDependencies(disk);
+    floor = (Configuration) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
       copied = before != place && !isBlank();
@@ -123,8 +123,8 @@ final class StoredLog {
     return mark != null ? mark : disk.apply(key(COMMANDS, index));
   }
 
-  private static Mark origin(Membership members) {
-    return new Mark(0, 0, 0, members, List.of(), History.NONE);
+  private static Configuration origin(Membership members) {
+    return new Configuration(0, 0, 0, members, List.of(), RecoveryHistory.NONE);
   }
 
   /** Makes a log that has never held anything that of a founder. Returns whether it was such. */
@@ -156,7 +156,7 @@ final class StoredLog {
   }
 
   /** Starts to note durably that the log lacks nothing, unless that is under way. */
-  void endRefill(Reminder.Refilled done, Disk disk) {
+  void endRefill(ReplicaTimer.Refilled done, Disk disk) {
     if (!refillEnding) {
       refillEnding = true;
       disk.write(List.of(new Disk.Delete(REFILLING)));
@@ -187,7 +187,7 @@ final class StoredLog {
    */
   void erase(boolean abandoned, Disk disk) {
     var changes = new ArrayList<Disk.Change>();
-    citations.clear(changes);
+    logDependencies.clear(changes);
     changes.addAll(
         List.of(
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
@@ -207,7 +207,7 @@ final class StoredLog {
    * The last entry that it holds, or held before it was erased and not yet refilled. A candidate
    * must match this.
    */
-  Point furthest() {
+  LogId furthest() {
     return isBelowItsFloor() ? floor.point() : pointAt(last);
   }
 
@@ -216,17 +216,17 @@ final class StoredLog {
   }
 
   /** Whether what it held before it was erased went on in an older history than this one. */
-  boolean wasErasedApartFrom(History offered) {
+  boolean wasErasedApartFrom(RecoveryHistory offered) {
     return isBelowItsFloor()
         && offered.isYoungerThan(floor.history())
         && floor.history().forkFrom(offered) <= floor.index();
   }
 
-  Mark base() {
+  Configuration base() {
     return base;
   }
 
-  Mark lastMark() {
+  Configuration lastMark() {
     return lastMark;
   }
 
@@ -235,11 +235,11 @@ final class StoredLog {
     return lastMark().members();
   }
 
-  History history() {
+  RecoveryHistory history() {
     return lastMark.history();
   }
 
-  History committedHistory() {
+  RecoveryHistory committedHistory() {
     return history().committed(Math.max(base.index(), committedOrigin), positionAt(last));
   }
 
@@ -248,7 +248,7 @@ final class StoredLog {
    * The note is durable with the disk's next sync.
    */
   void noteCommittedOrigin(Disk disk) {
-    List<Origin> origins = history().origins();
+    List<RecoveryPoint> origins = history().origins();
     long index = origins.size() > 1 ? origins.getLast().index() : 0;
     if (committedOrigin < index && index <= commit) {
       committedOrigin = index;
@@ -256,35 +256,35 @@ final class StoredLog {
     }
   }
 
-  List<Citation> cited() {
-    return citations.all();
+  List<LogDependency> cited() {
+    return logDependencies.all();
   }
 
   /** Its last place, as that of this shard. It has none before its first election. */
-  Optional<Citation> end(int shard) {
+  Optional<LogDependency> end(int shard) {
     return history()
         .last()
         .map(
             it ->
-                new Citation(
+                new LogDependency(
                     shard, it.index(), it.incarnation(), lastMark.term(), positionAt(last)));
   }
 
-  Citations citations() {
-    return citations;
+  LogDependencies citations() {
+    return logDependencies;
   }
 
   /**
    * The last place that this log reached after an origin, before it next went on from disks alone.
    * An operator who has forced a restart since has given up whatever it lacks.
    */
-  Optional<Citation> reachSince(Citation origin) {
+  Optional<LogDependency> reachSince(LogDependency origin) {
     if (history().hasForgotten(origin.originIndex())) {
       return Optional.of(origin.at(Long.MAX_VALUE, Long.MAX_VALUE));
     }
     long end = last;
     long reached = positionAt(last);
-    for (Origin next : history().origins().reversed()) {
+    for (RecoveryPoint next : history().origins().reversed()) {
       if (next.index() == origin.originIndex() && next.incarnation() == origin.originName()) {
         return Optional.of(origin.at(markAt(Math.max(end, base.index())).term(), reached));
       } else if (next.forced()) {
@@ -312,32 +312,32 @@ final class StoredLog {
     return commit;
   }
 
-  Point pointAt(long index) {
-    return new Point(index, markAt(index).term());
+  LogId pointAt(long index) {
+    return new LogId(index, markAt(index).term());
   }
 
   long positionAt(long index) {
-    Mark mark = markAt(index);
-    return mark.position() + index - mark.index();
+    Configuration configuration = markAt(index);
+    return configuration.position() + index - configuration.index();
   }
 
   /** The index of the command at a position above the base's. */
   long indexOf(long position) {
-    Mark mark = lastMark();
-    while (mark.position() >= position) {
-      mark = markAt(mark.index() - 1);
+    Configuration configuration = lastMark();
+    while (configuration.position() >= position) {
+      configuration = markAt(configuration.index() - 1);
     }
-    return mark.index() + position - mark.position();
+    return configuration.index() + position - configuration.position();
   }
 
   /** Whether this log has an entry of some leader's log. What is forgotten, every leader has. */
-  boolean holds(Point point) {
-    return point.index() < base().index()
-        || (point.index() <= last && pointAt(point.index()).equals(point));
+  boolean holds(LogId logId) {
+    return logId.index() < base().index()
+        || (logId.index() <= last && pointAt(logId.index()).equals(logId));
   }
 
   /** The highest index at which this log could match one that ends at {@code limit}. */
-  long lastCandidateMatch(Point limit) {
+  long lastCandidateMatch(LogId limit) {
     long index = Math.min(limit.index(), last);
     while (index >= base().index() && markAt(index).term() > limit.term()) {
       index = markAt(index).index() - 1;
@@ -345,7 +345,7 @@ final class StoredLog {
     return index;
   }
 
-  Entry entryAt(long index, Disk disk) {
+  RaftEntry entryAt(long index, Disk disk) {
     Require.that(index > base().index() && index <= last, "only stored entries are read");
     if (last - index < recent.size()) {
       return recent.get(recent.size() - 1 - (int) (last - index));
@@ -356,22 +356,22 @@ final class StoredLog {
   }
 
   /** Puts entries after an index, in place of any that are there. */
-  void appendAfter(long index, List<? extends Entry> entries, Disk disk) {
+  void appendAfter(long index, List<? extends RaftEntry> entries, Disk disk) {
     var changes = beginWrite();
     if (index < last) {
       dropAfter(index, changes);
     }
-    for (Entry entry : entries) {
+    for (RaftEntry raftEntry : entries) {
       last++;
-      recent.add(entry);
-      sizes.append(last, entry, changes);
-      citations.append(entry, changes);
-      switch (entry) {
+      recent.add(raftEntry);
+      sizes.append(last, raftEntry, changes);
+      logDependencies.append(raftEntry, changes);
+      switch (raftEntry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
-        case Mark mark -> {
-          Require.that(mark.index() == last, "a mark is stored at its own index");
-          put(mark);
-          changes.add(new Disk.Put(key(MARKS, last), mark));
+        case Configuration configuration -> {
+          Require.that(configuration.index() == last, "a mark is stored at its own index");
+          put(configuration);
+          changes.add(new Disk.Put(key(MARKS, last), configuration));
         }
       }
     }
@@ -382,7 +382,7 @@ final class StoredLog {
   void sync(Disk disk) {
     if (last > (syncing.isEmpty() ? durable : syncing.getLast())) {
       syncing.add(last);
-      disk.sync(Reminder.Plain.ENTRIES_SYNCED);
+      disk.sync(ReplicaTimer.Plain.ENTRIES_SYNCED);
     }
   }
 
@@ -422,9 +422,9 @@ final class StoredLog {
     rebase(summaryAt(index), new ArrayList<>(), disk);
   }
 
-  private Mark summaryAt(long index) {
-    Mark before = markAt(index);
-    return new Mark(
+  private Configuration summaryAt(long index) {
+    Configuration before = markAt(index);
+    return new Configuration(
         index,
         before.term(),
         positionAt(index),
@@ -435,17 +435,17 @@ final class StoredLog {
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */
-  void restartFrom(Mark base, Disk disk) {
+  void restartFrom(Configuration base, Disk disk) {
     var changes = beginWrite();
     dropAfter(commit, changes);
     last = base.index();
     commit = last;
     recent.clear();
-    citations.append(base, changes);
+    logDependencies.append(base, changes);
     rebase(base, changes, disk);
   }
 
-  private void rebase(Mark newBase, List<Disk.Change> changes, Disk disk) {
+  private void rebase(Configuration newBase, List<Disk.Change> changes, Disk disk) {
     base = newBase;
     marks.headMap(base.index()).clear();
     put(base);
@@ -469,12 +469,12 @@ final class StoredLog {
     changes.add(new Disk.DeleteRange(key(MARKS, index + 1), key(MARKS, Long.MAX_VALUE)));
   }
 
-  private void put(Mark mark) {
-    marks.put(mark.index(), mark);
+  private void put(Configuration configuration) {
+    marks.put(configuration.index(), configuration);
     lastMark = marks.get(marks.lastKey());
   }
 
-  private Mark markAt(long index) {
+  private Configuration markAt(long index) {
     return index >= lastMark.index() ? lastMark : marks.floorEntry(index).getValue();
   }
 

@@ -15,8 +15,8 @@ class DeposedLeaderTest {
   @Test
   void itCommitsNothingWithTwoMembersThatLostTheLogsOfItsSuccessor() {
     deposed.cutOff = true;
-    other.fire(Reminder.Plain.TIMEOUT);
-    successor.fire(Reminder.Plain.TIMEOUT);
+    other.fire(ReplicaTimer.Plain.TIMEOUT);
+    successor.fire(ReplicaTimer.Plain.TIMEOUT);
     successor.propose("acknowledged", 1);
     assertThat(successor.applied).containsExactly("acknowledged");
 

@@ -5,9 +5,9 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.Reach;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,8 +43,8 @@ final class DrivenGroup {
   /** Unless this is null, canvasses wait in it. */
   List<Runnable> stalledCanvasses;
 
-  private final List<Log.Objections> objections = new ArrayList<>();
-  private final List<Citation> answers = new ArrayList<>();
+  private final List<Log.RollbackCheckReply> objections = new ArrayList<>();
+  private final List<LogDependency> answers = new ArrayList<>();
 
   /** The first node leads. */
   DrivenGroup() {
@@ -52,7 +52,7 @@ final class DrivenGroup {
       node.rows.putAll(Replication.foundingRows(ALL));
       node.boot();
     }
-    node(0).fire(Reminder.Plain.TIMEOUT);
+    node(0).fire(ReplicaTimer.Plain.TIMEOUT);
     node(0).beat(2);
   }
 
@@ -66,7 +66,7 @@ final class DrivenGroup {
       for (Node node : nodes) {
         if (node.status().leader() == Log.NOBODY
             || !node(node.status().leader()).status().elected()) {
-          node.fire(Reminder.Plain.TIMEOUT);
+          node.fire(ReplicaTimer.Plain.TIMEOUT);
         }
         node.askToCorroborate();
         node.beat(1);
@@ -107,9 +107,9 @@ final class DrivenGroup {
     int commandsRead;
     int fetches;
     boolean estranged;
-    Citation begun;
+    LogDependency begun;
     int askings;
-    private List<Citation> awaited = List.of();
+    private List<LogDependency> awaited = List.of();
 
     private final int id;
     private final Set<Object> timers = new HashSet<>();
@@ -129,7 +129,7 @@ final class DrivenGroup {
       incarnation++;
       replica = new Replica(ReplicationSettings.standard(), place, 0);
       replica.start(this);
-      replica.receive(new Log.Listed(0, ALL), this);
+      replica.receive(new Log.ListedInTopology(0, ALL), this);
       replica.receive(
           new Log.Open(position, applied.isEmpty() ? Log.NO_STAMP : Log.stampOf(applied.getLast())),
           this);
@@ -173,7 +173,7 @@ final class DrivenGroup {
 
     void beat(int times) {
       for (int count = 0; count < times; count++) {
-        fire(Reminder.Plain.HEARTBEAT);
+        fire(ReplicaTimer.Plain.HEARTBEAT);
       }
     }
 
@@ -190,26 +190,27 @@ final class DrivenGroup {
 
     /** Does for the owner what a host does, in one round. */
     private void askToCorroborate() {
-      for (Citation citation : awaited) {
+      for (LogDependency logDependency : awaited) {
         cited.answers.clear();
         cited.nodes.stream()
             .filter(node -> !node.cutOff)
-            .forEach(node -> node.take(new Log.Corroborate(citation.origin(), id)));
-        if (cited.answers.stream().anyMatch(place -> place.covers(citation))) {
-          take(new Log.Corroborated(List.of(citation)));
+            .forEach(node -> node.take(new Log.VerifyDependency(logDependency.origin(), id)));
+        if (cited.answers.stream().anyMatch(place -> place.covers(logDependency))) {
+          take(new Log.DependenciesVerified(List.of(logDependency)));
         }
       }
     }
 
-    private void canvass(Reach end) {
+    private void canvass(LogExtent end) {
       boolean missesWrites = false;
       if (citing != null) {
         citing.objections.clear();
-        citing.nodes.forEach(node -> node.take(new Log.Canvass(List.of(end), List.of(), id, 0)));
+        citing.nodes.forEach(
+            node -> node.take(new Log.RollbackCheck(List.of(end), List.of(), id, 0)));
         missesWrites =
             citing.objections.stream().anyMatch(it -> it.trusted() && !it.shards().isEmpty());
       }
-      replica.receive(new Log.Canvassed(end.end(), missesWrites), this);
+      replica.receive(new Log.RollbackCheckResult(end.end(), missesWrites), this);
     }
 
     ReplicaStatus status() {
@@ -217,30 +218,30 @@ final class DrivenGroup {
     }
 
     long commandsOnDisk() {
-      return rows.values().stream().filter(Entry.Command.class::isInstance).count();
+      return rows.values().stream().filter(RaftEntry.Command.class::isInstance).count();
     }
 
     @Override
     public <M> void send(Ref<M> to, M message) {
       Node receiver = nodes.get(to.node());
       switch (message) {
-        case Log.Lead lead -> reign = lead.reign();
-        case Log.Begins begins -> begun = begins.place();
-        case Log.Uncorroborated(var places) -> {
+        case Log.BecameLeader becameLeader -> reign = becameLeader.reign();
+        case Log.LeadershipStart leadershipStart -> begun = leadershipStart.place();
+        case Log.DependenciesUnverified(var places) -> {
           awaited = places;
           askings++;
         }
-        case Log.Resuming(var end) ->
+        case Log.RollbackCheckNeeded(var end) ->
             (stalledCanvasses == null ? work : stalledCanvasses).add(() -> canvass(end));
-        case Log.Objections answer -> objections.add(answer);
-        case Log.Holds holds -> answers.add(holds.place());
-        case Log.Fetch _ -> fetches++;
-        case Log.Estranged _ -> estranged = true;
+        case Log.RollbackCheckReply answer -> objections.add(answer);
+        case Log.HeldPosition heldPosition -> answers.add(heldPosition.place());
+        case Log.FetchSnapshot _ -> fetches++;
+        case Log.HistoryDiverged _ -> estranged = true;
         case Log.Apply(long at, Object command) -> {
           position = at;
           applied.add(command);
-          work.add(() -> replica.receive(new Log.Taken(at), this));
-          work.add(() -> replica.receive(new Log.Saved(at), this));
+          work.add(() -> replica.receive(new Log.Applied(at), this));
+          work.add(() -> replica.receive(new Log.Checkpointed(at), this));
         }
         case Raft.Message _ when !cutOff && !receiver.cutOff ->
             work.add(() -> receiver.replica.receive(message, receiver));
@@ -266,7 +267,7 @@ final class DrivenGroup {
 
     @Override
     public Object get(Bytes key) {
-      commandsRead += rows.get(key) instanceof Entry.Command ? 1 : 0;
+      commandsRead += rows.get(key) instanceof RaftEntry.Command ? 1 : 0;
       return rows.get(key);
     }
 

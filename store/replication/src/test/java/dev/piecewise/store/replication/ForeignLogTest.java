@@ -13,8 +13,8 @@ import dev.piecewise.checker.Verdict;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
-import dev.piecewise.store.contracts.log.model.Logs;
-import dev.piecewise.store.replication.checks.Replicas;
+import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.replication.checks.RaftPieces;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -37,23 +37,26 @@ class ForeignLogTest {
   /** The disk of a founder whose first leader has logged one command. */
   private static Map<Bytes, Object> diskWith(String command) {
     var rows = new HashMap<>(Replication.foundingRows(MEMBERS));
-    rows.put(Standing.TERM, 1L);
+    rows.put(ReplicaState.TERM, 1L);
     rows.put(
         Bytes.of("m").concat(Bytes.ofLong(1)),
-        new Entry.Mark(1, 1, 0, Membership.of(MEMBERS), List.of(), History.NONE));
-    rows.put(Bytes.of("c").concat(Bytes.ofLong(2)), new Entry.Command(command));
+        new RaftEntry.Configuration(
+            1, 1, 0, Membership.of(MEMBERS), List.of(), RecoveryHistory.NONE));
+    rows.put(Bytes.of("c").concat(Bytes.ofLong(2)), new RaftEntry.Command(command));
     return rows;
   }
 
   private Result searchWithFirstDisk(String command) {
     Piece replicas =
         Piece.real("replication")
-            .bind(_ -> Replica.withoutOwner(Replicas.TINY), Log.REPLICA, Raft.PEER);
+            .bind(_ -> Replica.withoutOwner(RaftPieces.TINY), Log.REPLICA, Raft.PEER);
     for (int node : MEMBERS) {
       replicas = replicas.startOn(Log.REPLICA.at(node, ""), diskWith(node == 0 ? command : OURS));
     }
     return Check.named("replication.foreign-log")
-        .of(Logs.promising(replicas.hide(Raft.PEER)).and(Logs.anyClient("", MEMBERS, DEMAND)))
+        .of(
+            LogPieces.promising(replicas.hide(Raft.PEER))
+                .and(LogPieces.anyClient("", MEMBERS, DEMAND)))
         .faults(Faults.lossy())
         .reaches(
             "every replica has applied the command",

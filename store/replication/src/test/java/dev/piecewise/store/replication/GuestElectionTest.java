@@ -28,17 +28,17 @@ class GuestElectionTest {
 
   @Test
   void aGuestThatHasMoreThanTheRestartedMemberIsElected() {
-    var listed = new Log.Listed(0, ALL);
+    var listedInTopology = new Log.ListedInTopology(0, ALL);
     nodes.forEach(Node::boot);
     Node member = nodes.getFirst();
     Node slow = nodes.getLast();
-    member.take(new Log.Found(List.of(0)));
-    member.take(new Log.Listed(0, List.of(0)));
-    nodes.forEach(node -> node.take(listed));
+    member.take(new Log.Bootstrap(List.of(0)));
+    member.take(new Log.ListedInTopology(0, List.of(0)));
+    nodes.forEach(node -> node.take(listedInTopology));
     slow.hears = 0;
     member.take(new Log.ChangeMembers(member.reign, ALL, 1));
     for (int beat = 0; beat < 3; beat++) {
-      member.fire(Reminder.Plain.HEARTBEAT);
+      member.fire(ReplicaTimer.Plain.HEARTBEAT);
     }
 
     // The mark that registers the slow guest reaches the other, but not the member's own disk.
@@ -46,15 +46,15 @@ class GuestElectionTest {
     long shared = nodes.get(1).lastIndex();
     for (int beat = 0; beat < 10 && nodes.get(1).lastIndex() == shared; beat++) {
       slow.hears = 1;
-      member.fire(Reminder.Plain.HEARTBEAT);
+      member.fire(ReplicaTimer.Plain.HEARTBEAT);
     }
     slow.hears = Integer.MAX_VALUE;
     member.boot();
     assertThat(nodes.get(1).lastIndex()).isGreaterThan(member.lastIndex());
-    member.take(listed);
+    member.take(listedInTopology);
 
     for (int round = 0; round < 10 && !isAnyElected(); round++) {
-      nodes.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+      nodes.forEach(node -> node.fire(ReplicaTimer.Plain.TIMEOUT));
     }
     assertThat(isAnyElected()).isTrue();
   }
@@ -71,7 +71,7 @@ class GuestElectionTest {
     former.forEach(node -> node.durable = snapshots.get(node.id));
     newcomer.hears = 0;
     nodes.forEach(Node::boot);
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     holdElections(former);
     assertThat(isAnyElected()).isFalse();
 
@@ -89,7 +89,7 @@ class GuestElectionTest {
     Node awake = members.getFirst();
     Node restarted = members.getLast();
     nodes.getLast().hears = 0;
-    awake.take(new Log.Listed(0, itAloneKnows ? ALL : unmoved));
+    awake.take(new Log.ListedInTopology(0, itAloneKnows ? ALL : unmoved));
     if (!stillLeads) {
       restarted.hears = 0;
       beat(10);
@@ -97,15 +97,15 @@ class GuestElectionTest {
     }
 
     restarted.boot();
-    restarted.take(new Log.Listed(0, itAloneKnows ? unmoved : ALL));
+    restarted.take(new Log.ListedInTopology(0, itAloneKnows ? unmoved : ALL));
     for (int round = 0; round < 10; round++) {
       beat(1);
-      members.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+      members.forEach(node -> node.fire(ReplicaTimer.Plain.TIMEOUT));
     }
     assertThat(restarted.replica.status().trusted()).isFalse();
 
     nodes.getLast().hears = Integer.MAX_VALUE;
-    members.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    members.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     holdElections(nodes);
     beat(3);
     assertThat(restarted.replica.status().trusted()).isTrue();
@@ -116,29 +116,30 @@ class GuestElectionTest {
   @CsvSource({"false", "true"})
   void norOneThatWasClearedWithoutBeingListed(boolean stillLeads) {
     nodes.forEach(Node::boot);
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
-    nodes.forEach(node -> node.take(new Log.Found(ALL)));
-    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Bootstrap(ALL)));
+    nodes.getFirst().fire(ReplicaTimer.Plain.TIMEOUT);
     beat(5);
     Node unlisted = stillLeads ? nodes.getFirst() : nodes.getLast();
     unlisted.boot();
     List<Node> others = nodes.stream().filter(node -> node != unlisted).toList();
     others
         .reversed()
-        .forEach(node -> node.fire(stillLeads ? Reminder.Plain.TIMEOUT : Reminder.Plain.FLUSH));
+        .forEach(
+            node -> node.fire(stillLeads ? ReplicaTimer.Plain.TIMEOUT : ReplicaTimer.Plain.FLUSH));
     beat(4 * ReplicationSettings.standard().timing().handBackBeats());
     assertThat(unlisted.replica.status().trusted()).isTrue();
     assertThat(unlisted.replica.status().elected()).isEqualTo(stillLeads);
 
     others.forEach(Node::boot);
-    others.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    others.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     for (int round = 0; round < 10; round++) {
       beat(1);
-      nodes.reversed().forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+      nodes.reversed().forEach(node -> node.fire(ReplicaTimer.Plain.TIMEOUT));
     }
     assertThat(others).noneMatch(node -> node.replica.status().trusted());
 
-    unlisted.take(new Log.Listed(0, ALL));
+    unlisted.take(new Log.ListedInTopology(0, ALL));
     holdElections(nodes);
     beat(3);
     assertThat(nodes).allMatch(node -> node.replica.status().trusted());
@@ -148,9 +149,9 @@ class GuestElectionTest {
   void ofTwoGuestsWithTheLongestLogOneGivesWay() {
     nodes.forEach(Node::boot);
     Node member = nodes.getFirst();
-    member.take(new Log.Found(List.of(0)));
-    member.take(new Log.Listed(0, List.of(0)));
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    member.take(new Log.Bootstrap(List.of(0)));
+    member.take(new Log.ListedInTopology(0, List.of(0)));
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     // The move waits for a node that never answers, so the guests do not become members.
     member.take(new Log.ChangeMembers(member.reign, List.of(1, 2, 3), 1));
     beat(5);
@@ -162,7 +163,7 @@ class GuestElectionTest {
         .isEqualTo(nodes.get(2).lastIndex())
         .isGreaterThan(member.lastIndex());
 
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     holdElections(nodes);
 
     assertThat(isAnyElected()).isTrue();
@@ -185,7 +186,7 @@ class GuestElectionTest {
     assertThat(guest.replica.status().members().everyone()).containsExactly(0, 1);
     assertThat(members).allMatch(member -> member.lastIndex() < guest.lastIndex());
 
-    members.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    members.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     holdElections(nodes);
 
     assertThat(isAnyElected()).isTrue();
@@ -195,35 +196,35 @@ class GuestElectionTest {
   void theLeadIsNotHandedBackWhileTheClientKeepsIt() {
     nodes.forEach(Node::boot);
     Node deputy = nodes.get(1);
-    deputy.take(new Log.Found(List.of(1)));
-    deputy.take(new Log.Listed(0, List.of(1)));
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    deputy.take(new Log.Bootstrap(List.of(1)));
+    deputy.take(new Log.ListedInTopology(0, List.of(1)));
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     deputy.take(new Log.ChangeMembers(deputy.reign, ALL, 1));
     for (int beat = 0; beat < 40; beat++) {
-      deputy.take(new Log.KeepLead(deputy.reign, true));
-      deputy.fire(Reminder.Plain.HEARTBEAT);
+      deputy.take(new Log.KeepLeadership(deputy.reign, true));
+      deputy.fire(ReplicaTimer.Plain.HEARTBEAT);
     }
     assertThat(deputy.replica.status().elected()).isTrue();
 
-    deputy.take(new Log.KeepLead(deputy.reign, false));
-    deputy.fire(Reminder.Plain.HEARTBEAT);
+    deputy.take(new Log.KeepLeadership(deputy.reign, false));
+    deputy.fire(ReplicaTimer.Plain.HEARTBEAT);
     assertThat(nodes.getFirst().replica.status().elected()).isTrue();
   }
 
   @Test
   void theLeadIsNotHandedBackToAMemberWhoseDiskHangs() {
     nodes.forEach(Node::boot);
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
-    nodes.forEach(node -> node.take(new Log.Found(ALL)));
-    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Bootstrap(ALL)));
+    nodes.getFirst().fire(ReplicaTimer.Plain.TIMEOUT);
     beat(5);
     Node preferred = nodes.getFirst();
     assertThat(preferred.replica.status().elected()).isTrue();
 
     preferred.syncs = false;
     preferred.hears = 0;
-    nodes.get(2).fire(Reminder.Plain.TIMEOUT);
-    nodes.get(1).fire(Reminder.Plain.TIMEOUT);
+    nodes.get(2).fire(ReplicaTimer.Plain.TIMEOUT);
+    nodes.get(1).fire(ReplicaTimer.Plain.TIMEOUT);
     assertThat(nodes.get(1).replica.status().elected()).isTrue();
 
     preferred.hears = Integer.MAX_VALUE;
@@ -234,20 +235,20 @@ class GuestElectionTest {
   @Test
   void aCandidateWithASlowDiskDoesNotUseUpItsVotersVote() {
     nodes.forEach(Node::boot);
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
-    nodes.forEach(node -> node.take(new Log.Found(ALL)));
-    nodes.getFirst().fire(Reminder.Plain.TIMEOUT);
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.Bootstrap(ALL)));
+    nodes.getFirst().fire(ReplicaTimer.Plain.TIMEOUT);
     beat(5);
     Node candidate = nodes.get(1);
     Node voter = nodes.get(2);
     nodes.getFirst().hears = 0;
     candidate.syncs = false;
-    voter.fire(Reminder.Plain.TIMEOUT);
-    candidate.fire(Reminder.Plain.TIMEOUT);
+    voter.fire(ReplicaTimer.Plain.TIMEOUT);
+    candidate.fire(ReplicaTimer.Plain.TIMEOUT);
 
-    voter.fire(Reminder.Plain.TIMEOUT);
+    voter.fire(ReplicaTimer.Plain.TIMEOUT);
     candidate.syncs = true;
-    candidate.sync(new Reminder.CandidacySynced(candidate.replica.status().term()));
+    candidate.sync(new ReplicaTimer.CandidacySynced(candidate.replica.status().term()));
     settle();
 
     assertThat(candidate.replica.status().elected()).isTrue();
@@ -257,12 +258,12 @@ class GuestElectionTest {
   void aCandidateThatKeepsFailingAllowsForTwoVerySlowSyncs() {
     Node candidate = nodes.getFirst();
     candidate.boot();
-    candidate.take(new Log.Listed(0, ALL));
+    candidate.take(new Log.ListedInTopology(0, ALL));
     nodes.subList(1, 3).forEach(node -> node.hears = 0);
-    candidate.take(new Log.Found(ALL));
+    candidate.take(new Log.Bootstrap(ALL));
 
     for (int term = 0; term < 10; term++) {
-      candidate.take(new Raft.Handover(candidate.replica.status().term()));
+      candidate.take(new Raft.TimeoutNow(candidate.replica.status().term()));
     }
 
     assertThat(candidate.lastWait).isGreaterThan(Duration.ofSeconds(6));
@@ -272,23 +273,23 @@ class GuestElectionTest {
   private List<Node> foundOnTwo() {
     List<Node> members = nodes.subList(0, 2);
     nodes.forEach(Node::boot);
-    members.forEach(node -> node.take(new Log.Listed(0, List.of(0, 1))));
-    members.forEach(node -> node.take(new Log.Found(List.of(0, 1))));
-    members.getFirst().fire(Reminder.Plain.TIMEOUT);
+    members.forEach(node -> node.take(new Log.ListedInTopology(0, List.of(0, 1))));
+    members.forEach(node -> node.take(new Log.Bootstrap(List.of(0, 1))));
+    members.getFirst().fire(ReplicaTimer.Plain.TIMEOUT);
     beat(5);
-    nodes.forEach(node -> node.take(new Log.Listed(0, ALL)));
+    nodes.forEach(node -> node.take(new Log.ListedInTopology(0, ALL)));
     return members;
   }
 
   private void holdElections(List<Node> candidates) {
     for (int round = 0; round < 10 && !isAnyElected(); round++) {
-      candidates.forEach(node -> node.fire(Reminder.Plain.TIMEOUT));
+      candidates.forEach(node -> node.fire(ReplicaTimer.Plain.TIMEOUT));
     }
   }
 
   private void beat(int times) {
     for (int beat = 0; beat < times; beat++) {
-      nodes.forEach(node -> node.fire(Reminder.Plain.HEARTBEAT));
+      nodes.forEach(node -> node.fire(ReplicaTimer.Plain.HEARTBEAT));
     }
   }
 
@@ -394,8 +395,8 @@ class GuestElectionTest {
         return;
       }
       Node receiver = nodes.get(to.node());
-      if (message instanceof Log.Lead lead) {
-        reign = lead.reign();
+      if (message instanceof Log.BecameLeader becameLeader) {
+        reign = becameLeader.reign();
       } else if (message instanceof Raft.Message && receiver.hears > 0) {
         receiver.hears--;
         work.add(() -> receiver.replica.receive(message, receiver));

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  */
 class LogBudgetTest {
   private static final long MEBIBYTE = 1 << 20;
-  private static final Large COMMAND = new Large((int) MEBIBYTE - Entry.SMALL_BYTES);
+  private static final Large COMMAND = new Large((int) MEBIBYTE - RaftEntry.SMALL_BYTES);
   private static final int BEATS_UNTIL_DEAD = 24;
   private static final int PIECES = 100;
 
@@ -45,7 +45,7 @@ class LogBudgetTest {
     laggard.cutOff = false;
     all.forEach(Node::boot);
     for (int round = 0; round < 5 && !leader.status().elected(); round++) {
-      leader.fire(Reminder.Plain.TIMEOUT);
+      leader.fire(ReplicaTimer.Plain.TIMEOUT);
     }
     leader.beat(2);
 
@@ -92,7 +92,7 @@ class LogBudgetTest {
     assertThat(follower.applied).isEmpty();
 
     follower.othersHold.clear();
-    follower.fire(Reminder.Plain.ROOM_AWAITED);
+    follower.fire(ReplicaTimer.Plain.ROOM_AWAITED);
     assertThat(follower.applied).hasSize(1);
   }
 
@@ -206,7 +206,7 @@ class LogBudgetTest {
   /** It takes a beat, in which 10 MiB are proposed. */
   private void servePiece(int piece) {
     Bytes from = piece == 0 ? Bytes.EMPTY : Bytes.ofLong(piece);
-    leader.take(new Log.Copied(leader.reign, 2, from, leader.status().applied()));
+    leader.take(new Log.SnapshotChunkSent(leader.reign, 2, from, leader.status().applied()));
     IntStream.range(0, 10).forEach(_ -> leader.propose(numbered(proposed++), 1));
     leader.beat(1);
   }

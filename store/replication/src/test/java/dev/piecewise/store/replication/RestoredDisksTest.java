@@ -12,12 +12,12 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.Origin;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
-import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.replication.DrivenGroup.Backup;
 import dev.piecewise.store.replication.DrivenGroup.Node;
-import dev.piecewise.store.replication.checks.Replicas;
+import dev.piecewise.store.replication.checks.RaftPieces;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +161,7 @@ class RestoredDisksTest {
 
     group.node(2).restore(tuesday);
     group.node(2).boot();
-    ALL.forEach(id -> group.node(id).take(new Log.Listed(5, ALL)));
+    ALL.forEach(id -> group.node(id).take(new Log.ListedInTopology(5, ALL)));
     long term = group.node(2).status().lastTerm();
     group.run();
     assertThat(group.node(2).status().lastTerm()).as("it has opened no term").isEqualTo(term);
@@ -202,17 +202,17 @@ class RestoredDisksTest {
     Backup tuesday = goBackToMonday(restartsOnTuesday).getFirst();
     Piece replicas =
         Piece.real("replication")
-            .bind(_ -> Replica.withoutOwner(Replicas.TINY), Log.REPLICA, Raft.PEER);
+            .bind(_ -> Replica.withoutOwner(RaftPieces.TINY), Log.REPLICA, Raft.PEER);
     for (int id : ALL) {
       Backup disk = id == 0 ? tuesday : group.node(id).backUp();
       replicas = replicas.startOn(Log.REPLICA.at(id, ""), disk.rows());
     }
-    List<Origin> wednesday = group.node(1).status().history().origins();
+    List<RecoveryPoint> wednesday = group.node(1).status().history().origins();
     Result result =
         Check.named("replication.abandoned-log")
             .of(
-                Logs.promising(replicas.hide(Raft.PEER))
-                    .and(Logs.anyClient("", ALL, new Demand(1, 0, 0))))
+                LogPieces.promising(replicas.hide(Raft.PEER))
+                    .and(LogPieces.anyClient("", ALL, new Demand(1, 0, 0))))
             .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
             .invariant(
                 "only Wednesday's history is elected",

@@ -4,7 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.table.Sizes;
+import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,9 +56,9 @@ public final class StoredTable {
   }
 
   /** The position goes into the same write as the rows, so no crash can part them. */
-  void apply(long next, Batch batch, Disk disk) {
+  void apply(long next, TableBatch tableBatch, Disk disk) {
     Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
-    disk.write(stamped(batch.changes(), batch.stamp()), new Disk.Put(POSITION_KEY, next));
+    disk.write(stamped(tableBatch.changes(), tableBatch.stamp()), new Disk.Put(POSITION_KEY, next));
     position = next;
   }
 
@@ -100,7 +100,7 @@ public final class StoredTable {
       List<Disk.Row> scanned = disk.scan(after(rows, from), to, step);
       for (Disk.Row row : scanned) {
         rows.add(row);
-        bytes += Sizes.of(row.key(), row.value());
+        bytes += SizeEstimates.of(row.key(), row.value());
         if (bytes >= mostBytes) {
           return rows;
         }
@@ -117,10 +117,10 @@ public final class StoredTable {
   }
 
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
-  Copying.Chunk chunk(Bytes from, int bytes, Disk disk) {
+  SnapshotTransfer.Chunk chunk(Bytes from, int bytes, Disk disk) {
     List<Disk.Row> rows = page(from, Table.END, Integer.MAX_VALUE, bytes, disk);
     List<Disk.Row> next = disk.scan(after(rows, from), Table.END, 1);
-    return new Copying.Chunk(
+    return new SnapshotTransfer.Chunk(
         from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position, stamp);
   }
 
@@ -128,7 +128,7 @@ public final class StoredTable {
     return rows.isEmpty() ? from : rows.getLast().key().concat(LEAST_SUFFIX);
   }
 
-  void replaceRange(Copying.Chunk chunk, Disk disk) {
+  void replaceRange(SnapshotTransfer.Chunk chunk, Disk disk) {
     Require.that(chunk.position() >= position, "rows never fall behind the position");
     var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 1);
     if (chunk.position() > exactFrom) {

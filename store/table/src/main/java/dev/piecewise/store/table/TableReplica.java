@@ -17,10 +17,10 @@ import java.util.List;
 public final class TableReplica implements Machine<Object> {
   /** The interfaces that it serves, the main one first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Table.REPLICA, Log.CLIENT, Copying.PEER);
+      List.of(Table.REPLICA, Log.CLIENT, SnapshotTransfer.PEER);
 
   /** The types that it stores or hands to the log, besides its client's values. */
-  public static final List<Class<?>> VALUE_TYPES = List.of(Batch.class);
+  public static final List<Class<?>> VALUE_TYPES = List.of(TableBatch.class);
 
   /** The pool that a node's replicas divide for the commands that they have not saved. */
   public static final String UNSAVED = "unsaved";
@@ -46,31 +46,35 @@ public final class TableReplica implements Machine<Object> {
 
   private final TableSettings settings;
   private final StoredTable table = new StoredTable();
-  private final Saver saver;
+  private final Checkpointer checkpointer;
 
   /** Null unless this replica believes that it leads. */
-  private Reign reign;
+  private TableLeader tableLeader;
 
   /** Null unless chunks are awaited. The log is silent meanwhile. */
-  private Copy copy;
+  private SnapshotReceiver snapshotReceiver;
 
   /** Null unless a copy was given up, and the table has not changed since. */
-  private Copy.Progress abandoned;
+  private SnapshotReceiver.Progress abandoned;
 
   /** From {@link Log.Closing} on, it only waits to be erased. */
   private boolean closing;
 
-  /** The size of the commands that were applied since the last {@link Log.Taken}. */
+  /** The size of the commands that were applied since the last {@link Log.Applied}. */
   private long untakenBytes;
 
   public TableReplica(TableSettings settings) {
     this.settings = settings;
-    this.saver = new Saver(settings);
+    this.checkpointer = new Checkpointer(settings);
   }
 
   public Status status() {
     return new Status(
-        table.position(), saver.saved(), reign != null, copy != null, table.exactFrom());
+        table.position(),
+        checkpointer.saved(),
+        tableLeader != null,
+        snapshotReceiver != null,
+        table.exactFrom());
   }
 
   @Override
@@ -87,14 +91,14 @@ public final class TableReplica implements Machine<Object> {
     }
     switch (message) {
       case Table.Request request -> {
-        if (reign != null) {
-          reign.serve(request, table, context);
+        if (tableLeader != null) {
+          tableLeader.serve(request, table, context);
         }
       }
       case Log.Notice notice -> heed(notice, context);
-      case Copying.Want want -> sendChunk(want, context);
-      case Copying.Chunk chunk -> {
-        if (copy != null && copy.take(chunk, table, context)) {
+      case SnapshotTransfer.ChunkRequest chunkRequest -> sendChunk(chunkRequest, context);
+      case SnapshotTransfer.Chunk chunk -> {
+        if (snapshotReceiver != null && snapshotReceiver.take(chunk, table, context)) {
           context.mark("table copied");
           endCopy(context);
         }
@@ -110,77 +114,81 @@ public final class TableReplica implements Machine<Object> {
       return;
     }
     switch (reminder) {
-      case Saver.Reminder saving -> saver.remind(saving, table.position(), context);
-      case Copy.Overdue() when copy.isHopeless() -> {
+      case Checkpointer.Reminder saving -> checkpointer.remind(saving, table.position(), context);
+      case SnapshotReceiver.Overdue() when snapshotReceiver.isHopeless() -> {
         context.mark("table copy given up");
-        abandoned = copy.progress();
+        abandoned = snapshotReceiver.progress();
         endCopy(context);
       }
-      case Copy.Overdue() -> copy.ask(context);
-      case Copy.BurstDue() -> copy.onBurstDue(context);
+      case SnapshotReceiver.Overdue() -> snapshotReceiver.ask(context);
+      case SnapshotReceiver.BurstDue() -> snapshotReceiver.onBurstDue(context);
       case ReadyToOpen() -> open(context);
       default -> Machine.super.remind(reminder, context);
     }
   }
 
   private void heed(Log.Notice notice, Context context) {
-    Require.ofSender(copy == null, "the log is silent from a Fetch to the next Open");
+    Require.ofSender(snapshotReceiver == null, "the log is silent from a Fetch to the next Open");
     switch (notice) {
-      case Log.Apply(long position, Object command) -> apply(position, (Batch) command, context);
-      case Log.Lead(long number) -> reign = new Reign(number, context);
-      case Log.Begins(var place, var cited, long forcedAt) ->
-          context.send(context.self(Table.CLIENT), new Table.Begins(place, cited, forcedAt));
-      case Log.Follow(int leader) -> {
-        reign = null;
+      case Log.Apply(long position, Object command) ->
+          apply(position, (TableBatch) command, context);
+      case Log.BecameLeader(long number) -> tableLeader = new TableLeader(number, context);
+      case Log.LeadershipStart(var place, var cited, long forcedAt) ->
+          context.send(
+              context.self(Table.CLIENT), new Table.LeadershipStart(place, cited, forcedAt));
+      case Log.BecameFollower(int leader) -> {
+        tableLeader = null;
         int hint = leader == Log.NOBODY ? Table.NO_LEADER : leader;
-        context.send(context.self(Table.CLIENT), new Table.Follow(hint));
+        context.send(context.self(Table.CLIENT), new Table.BecameFollower(hint));
       }
-      case Log.Confirmed confirmed -> reign.confirmed(confirmed, table, context);
+      case Log.LeadershipConfirmed leadershipConfirmed ->
+          tableLeader.confirmed(leadershipConfirmed, table, context);
       case Log.MembersChanged changed ->
-          reign.membersChanged(changed.members(), changed.epoch(), context);
+          tableLeader.membersChanged(changed.members(), changed.epoch(), context);
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
         abandoned = null;
         table.restartAt(position, context.disk());
         context.disk().sync(new ReadyToOpen());
       }
-      case Log.Fetch(int source, long atLeast) -> {
-        Require.ofSender(reign == null, "a leader has nothing to fetch");
-        copy = new Copy(settings, source, Math.max(atLeast, table.position()));
-        copy.resume(abandoned, context);
+      case Log.FetchSnapshot(int source, long atLeast) -> {
+        Require.ofSender(tableLeader == null, "a leader has nothing to fetch");
+        snapshotReceiver =
+            new SnapshotReceiver(settings, source, Math.max(atLeast, table.position()));
+        snapshotReceiver.resume(abandoned, context);
         abandoned = null;
-        copy.ask(context);
+        snapshotReceiver.ask(context);
       }
     }
   }
 
-  private void apply(long position, Batch batch, Context context) {
+  private void apply(long position, TableBatch tableBatch, Context context) {
     abandoned = null;
-    table.apply(position, batch, context.disk());
-    if (reign != null) {
-      reign.applied(context);
+    table.apply(position, tableBatch, context.disk());
+    if (tableLeader != null) {
+      tableLeader.applied(context);
     }
-    saver.applied(position, batch, context);
-    untakenBytes += batch.sizeBytes();
+    checkpointer.applied(position, tableBatch, context);
+    untakenBytes += tableBatch.sizeBytes();
     if (position % Log.PACE == 0 || untakenBytes >= Log.PACE_BYTES) {
       untakenBytes = 0;
-      context.send(context.self(Log.REPLICA), new Log.Taken(position));
+      context.send(context.self(Log.REPLICA), new Log.Applied(position));
     }
   }
 
-  private void sendChunk(Copying.Want want, Context context) {
-    if (table.position() >= want.atLeast()) {
-      var chunk = table.chunk(want.from(), settings.chunkBytesAt(context), context.disk());
-      context.send(context.self(Copying.PEER).on(want.copier()), chunk);
-      if (reign != null) {
-        reign.sent(chunk, want.copier(), context);
+  private void sendChunk(SnapshotTransfer.ChunkRequest chunkRequest, Context context) {
+    if (table.position() >= chunkRequest.atLeast()) {
+      var chunk = table.chunk(chunkRequest.from(), settings.chunkBytesAt(context), context.disk());
+      context.send(context.self(SnapshotTransfer.PEER).on(chunkRequest.copier()), chunk);
+      if (tableLeader != null) {
+        tableLeader.sent(chunk, chunkRequest.copier(), context);
       }
     }
   }
 
   private void endCopy(Context context) {
-    copy = null;
-    context.cancel(new Copy.BurstDue());
+    snapshotReceiver = null;
+    context.cancel(new SnapshotReceiver.BurstDue());
     context.disk().sync(new ReadyToOpen());
   }
 
@@ -199,7 +207,7 @@ public final class TableReplica implements Machine<Object> {
 
   private void open(Context context) {
     untakenBytes = 0;
-    saver.opened(table.position(), context);
+    checkpointer.opened(table.position(), context);
     context.send(context.self(Log.REPLICA), new Log.Open(table.position(), table.stamp()));
   }
 }

@@ -47,7 +47,7 @@ final class DrivenReplica implements Context, Disk {
   }
 
   List<Object> apply(Disk.Change... changes) {
-    return receive(new Log.Apply(replica.status().applied() + 1, new Batch(List.of(changes))));
+    return receive(new Log.Apply(replica.status().applied() + 1, new TableBatch(List.of(changes))));
   }
 
   NavigableMap<Bytes, Object> rows() {

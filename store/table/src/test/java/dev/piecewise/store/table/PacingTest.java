@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.log.Citation;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
@@ -38,9 +38,9 @@ class PacingTest {
       source.apply(new Disk.Put(Bytes.ofLong(row), new Large(valueBytes)));
     }
 
-    Object asked = copier.receive(new Log.Fetch(0, rows)).getFirst();
-    while (asked instanceof Copying.Want want) {
-      var chunk = (Copying.Chunk) source.receive(want).getFirst();
+    Object asked = copier.receive(new Log.FetchSnapshot(0, rows)).getFirst();
+    while (asked instanceof SnapshotTransfer.ChunkRequest chunkRequest) {
+      var chunk = (SnapshotTransfer.Chunk) source.receive(chunkRequest).getFirst();
       assertThat((chunk.rows().size() - 1) * (Long.BYTES + valueBytes)).isLessThan(CHUNK_BYTES);
       List<Object> next = copier.receive(chunk);
       assertThat(next).hasSize(1);
@@ -68,9 +68,9 @@ class PacingTest {
   void aResumedCopyStandsAtThePositionAndStampOfItsOldestChunk() {
     var copier = new DrivenReplica(1, SETTINGS);
     fillWithChunks(2);
-    source.receive(new Log.Apply(3, new Batch(List.of(), 0, 7)));
+    source.receive(new Log.Apply(3, new TableBatch(List.of(), 0, 7)));
     takeOneChunk(copier, 2);
-    source.receive(new Log.Apply(4, new Batch(List.of(), 0, 8)));
+    source.receive(new Log.Apply(4, new TableBatch(List.of(), 0, 8)));
     assertThat(takeOneChunk(copier, 2)).containsExactly(new Log.Open(3, 7));
   }
 
@@ -80,13 +80,13 @@ class PacingTest {
     fillWithChunks(5);
     takeOneChunk(copier, 5);
     copier.apply(new Disk.Put(Bytes.ofLong(0), new Large(1)));
-    assertThat(copier.receive(new Log.Fetch(0, 5)))
-        .containsExactly(new Copying.Want(1, Bytes.EMPTY, 5));
+    assertThat(copier.receive(new Log.FetchSnapshot(0, 5)))
+        .containsExactly(new SnapshotTransfer.ChunkRequest(1, Bytes.EMPTY, 5));
 
     var other = new DrivenReplica(2, SETTINGS);
     takeOneChunk(other, 5);
-    assertThat(other.receive(new Log.Fetch(0, 6)))
-        .containsExactly(new Copying.Want(2, Bytes.EMPTY, 6));
+    assertThat(other.receive(new Log.FetchSnapshot(0, 6)))
+        .containsExactly(new SnapshotTransfer.ChunkRequest(2, Bytes.EMPTY, 6));
   }
 
   /** A copy has its source's rows, and a note of the position that it was copied at. */
@@ -104,10 +104,10 @@ class PacingTest {
 
   /** Returns what the copier says once its copy has ended, or has been given up. */
   private List<Object> takeOneChunk(DrivenReplica copier, long atLeast) {
-    Object want = copier.receive(new Log.Fetch(0, atLeast)).getFirst();
+    Object want = copier.receive(new Log.FetchSnapshot(0, atLeast)).getFirst();
     List<Object> said = copier.receive(source.receive(want).getFirst());
-    while (said.getFirst() instanceof Copying.Want) {
-      said = copier.remind(new Copy.Overdue());
+    while (said.getFirst() instanceof SnapshotTransfer.ChunkRequest) {
+      said = copier.remind(new SnapshotReceiver.Overdue());
     }
     return said;
   }
@@ -115,9 +115,9 @@ class PacingTest {
   @Test
   void aLeaderTellsItsLogOfEachFullChunk() {
     fillWithChunks(2);
-    source.receive(new Log.Lead(7));
-    assertThat(source.receive(new Copying.Want(1, Bytes.EMPTY, 0)))
-        .contains(new Log.Copied(7, 1, Bytes.EMPTY, 2));
+    source.receive(new Log.BecameLeader(7));
+    assertThat(source.receive(new SnapshotTransfer.ChunkRequest(1, Bytes.EMPTY, 0)))
+        .contains(new Log.SnapshotChunkSent(7, 1, Bytes.EMPTY, 2));
   }
 
   @Test
@@ -125,7 +125,7 @@ class PacingTest {
     for (int row = 0; row < 100; row++) {
       source.apply(new Disk.Put(Bytes.ofLong(row), new Large(1 << 20)));
     }
-    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    source.receive(new SnapshotTransfer.ChunkRequest(1, Bytes.EMPTY, 0));
     assertThat(source.rowsScanned()).isEqualTo(2);
   }
 
@@ -134,7 +134,7 @@ class PacingTest {
     for (int row = 0; row < 1_000; row++) {
       source.apply(new Disk.Put(Bytes.ofLong(row), new Large(row < 100 ? 1 : 1 << 20)));
     }
-    source.receive(new Copying.Want(1, Bytes.EMPTY, 0));
+    source.receive(new SnapshotTransfer.ChunkRequest(1, Bytes.EMPTY, 0));
     assertThat(source.rowsScanned()).isLessThanOrEqualTo(100 + 64 + 1);
   }
 
@@ -145,7 +145,7 @@ class PacingTest {
     var half = new Disk.Put(Bytes.of("a"), new Large(Log.PACE_BYTES / 2));
     for (long position = 2; position <= 6; position += 2) {
       assertThat(replica.apply(half)).isEmpty();
-      assertThat(replica.apply(half)).containsExactly(new Log.Taken(position));
+      assertThat(replica.apply(half)).containsExactly(new Log.Applied(position));
     }
   }
 
@@ -154,25 +154,25 @@ class PacingTest {
     var replica = new DrivenReplica(0, TableSettings.production());
     replica.shareUnsavedBytes((512 << 20) / 256);
     var mebibyte = new Disk.Put(Bytes.of("a"), new Large(1 << 20));
-    assertThat(replica.apply(mebibyte)).noneMatch(Log.Saved.class::isInstance);
-    assertThat(replica.apply(mebibyte)).contains(new Log.Saved(2));
+    assertThat(replica.apply(mebibyte)).noneMatch(Log.Checkpointed.class::isInstance);
+    assertThat(replica.apply(mebibyte)).contains(new Log.Checkpointed(2));
   }
 
   @Test
   void whatACommandCitesCountsTowardsItsSize() {
     var replica = new DrivenReplica(0, TableSettings.production());
-    List<Citation> cited =
-        IntStream.range(1, 256).mapToObj(shard -> new Citation(shard, 1, 1, 1, 1)).toList();
-    replica.receive(new Log.Lead(1));
-    replica.receive(new Table.Cite(1, cited));
+    List<LogDependency> cited =
+        IntStream.range(1, 256).mapToObj(shard -> new LogDependency(shard, 1, 1, 1, 1)).toList();
+    replica.receive(new Log.BecameLeader(1));
+    replica.receive(new Table.DependOn(1, cited));
     var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))));
     var proposed = (Log.Propose) replica.receive(write).getFirst();
-    assertThat(((Batch) proposed.command()).sizeBytes()).isGreaterThan(255 * 4 * Long.BYTES);
+    assertThat(((TableBatch) proposed.command()).sizeBytes()).isGreaterThan(255 * 4 * Long.BYTES);
   }
 
   @Test
   void oneLargeCommandIsSavedAtOnce() {
     assertThat(source.apply(new Disk.Put(Bytes.of("a"), new Large(SAVE_AFTER_BYTES))))
-        .containsExactly(new Log.Saved(1));
+        .containsExactly(new Log.Checkpointed(1));
   }
 }

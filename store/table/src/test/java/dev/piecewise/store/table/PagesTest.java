@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.TableContents;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,7 @@ class PagesTest {
       int bytes = random.nextInt(20) == 0 ? random.nextInt(5_000) : random.nextInt(10);
       disk.put(Bytes.ofLong(row), Bytes.wrap(new byte[bytes]));
     }
-    Contents model = Contents.of(disk.rows());
+    TableContents model = TableContents.of(disk.rows());
 
     for (int scans = 0; scans < 2_000; scans++) {
       Bytes from = Bytes.ofLong(random.nextInt(500));

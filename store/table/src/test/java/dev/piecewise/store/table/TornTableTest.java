@@ -18,15 +18,16 @@ class TornTableTest {
   @ValueSource(booleans = {false, true})
   void theClientIsToldUnlessTheLogHadCaughtUpWithEveryChunk(boolean caughtUp) {
     var replica = new DrivenReplica(1, TableSettings.savingEvery(100));
-    replica.receive(new Log.Fetch(0, 5));
-    replica.receive(new Copying.Chunk(Bytes.EMPTY, MIDDLE, List.of(), 5, Log.NO_STAMP));
-    replica.receive(new Copying.Chunk(MIDDLE, Table.END, List.of(), 6, Log.NO_STAMP));
+    replica.receive(new Log.FetchSnapshot(0, 5));
+    replica.receive(new SnapshotTransfer.Chunk(Bytes.EMPTY, MIDDLE, List.of(), 5, Log.NO_STAMP));
+    replica.receive(new SnapshotTransfer.Chunk(MIDDLE, Table.END, List.of(), 6, Log.NO_STAMP));
     if (caughtUp) {
       replica.apply(new Disk.Delete(MIDDLE));
     }
 
     replica.receive(new Log.SkipTo(1_000));
 
-    assertThat(replica.receive(new Log.Lead(1)).contains(new Table.Torn(1))).isEqualTo(!caughtUp);
+    assertThat(replica.receive(new Log.BecameLeader(1)).contains(new Table.Torn(1)))
+        .isEqualTo(!caughtUp);
   }
 }

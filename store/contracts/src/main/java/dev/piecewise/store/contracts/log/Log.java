@@ -11,14 +11,15 @@ import java.util.List;
  * <p>A <em>position</em> counts committed commands, from 1. Every replica applies the same command
  * at the same position.
  *
- * <p>A <em>reign</em> lasts from a {@link Lead} to the next {@link Follow}. Its number is local: it
- * counts this replica's reigns since the node started, from 1. A replica may be deposed long before
- * it says so, even before its {@code Lead} arrives; only {@link Apply} and {@link Confirmed} prove
- * anything. Requests that name a reign which is over are dropped.
+ * <p>A <em>reign</em> lasts from a {@link BecameLeader} to the next {@link BecameFollower}. Its
+ * number is local: it counts this replica's reigns since the node started, from 1. A replica may be
+ * deposed long before it says so, even before its {@code Lead} arrives; only {@link Apply} and
+ * {@link LeadershipConfirmed} prove anything. Requests that name a reign which is over are dropped.
  *
  * <p>The log stays available while a majority of its members is up and has caught up since it last
- * started, or while all are up and {@link Listed}. It stays correct while at most one member's disk
- * is damaged. Beyond that it stops rather than go on from a log which is known to lack a commit.
+ * started, or while all are up and {@link ListedInTopology}. It stays correct while at most one
+ * member's disk is damaged. Beyond that it stops rather than go on from a log which is known to
+ * lack a commit.
  */
 public final class Log {
   public static final Interface<Request> REPLICA = Interface.of("log", Request.class);
@@ -27,10 +28,10 @@ public final class Log {
   /** Whoever created a replica, under the same node and name. It may found and retire it. */
   public static final Interface<ToOwner> OWNER = Interface.of("log owner", ToOwner.class);
 
-  /** In {@link Follow}: no leader is known. */
+  /** In {@link BecameFollower}: no leader is known. */
   public static final int NOBODY = -1;
 
-  /** A client sends {@link Taken} for each position that is a multiple of this. */
+  /** A client sends {@link Applied} for each position that is a multiple of this. */
   public static final int PACE = 256;
 
   /** It also sends one when the {@link Sized} commands since its last add up to this many bytes. */
@@ -56,15 +57,16 @@ public final class Log {
   }
 
   /** A command that depends on what other logs have committed. */
-  public interface Citing {
-    List<Citation> cited();
+  public interface HasDependencies {
+    List<LogDependency> cited();
   }
 
   /**
-   * A message about {@link Citation citations}. They matter only once the disks of two logs have
-   * gone back to different moments, which is beyond the models' faults, so no model speaks of them.
+   * A message about {@link LogDependency citations}. They matter only once the disks of two logs
+   * have gone back to different moments, which is beyond the models' faults, so no model speaks of
+   * them.
    */
-  public sealed interface AboutCitations {}
+  public sealed interface DependencyMessage {}
 
   public static long stampOf(Object command) {
     return command instanceof Stamped stamped ? stamped.stamp() : NO_STAMP;
@@ -75,8 +77,8 @@ public final class Log {
 
   /**
    * Asks for the commands after {@code applied}, a position that the client holds durably. It is
-   * sent once at each start and once for each {@link Fetch} or {@link SkipTo}; until then the
-   * replica says nothing.
+   * sent once at each start and once for each {@link FetchSnapshot} or {@link SkipTo}; until then
+   * the replica says nothing.
    *
    * @param stamp that of the command at that position, if it is {@link Stamped}
    */
@@ -93,26 +95,26 @@ public final class Log {
   public record Propose(long reign, Object command) implements Request {}
 
   /** Asks whether this reign is still the newest. Within a reign, ids rise and are above 0. */
-  public record Confirm(long reign, long id) implements Request {}
+  public record ConfirmLeadership(long reign, long id) implements Request {}
 
   /**
    * The client has handled an {@link Apply}. A replica that is catching up waits for these, so that
    * its backlog stays in the log, on disk, and not in the client's queue.
    */
-  public record Taken(long position) implements Request {}
+  public record Applied(long position) implements Request {}
 
   /**
    * The client holds everything up to a position that it has applied, durably, and can give other
    * clients a copy. The replica may forget those commands.
    */
-  public record Saved(long position) implements Request {}
+  public record Checkpointed(long position) implements Request {}
 
   /**
    * Asks that these nodes be the members. Each must run a replica of this name, on an empty disk if
    * it is new. A later request replaces this one. If the reign ends first, the change may or may
    * not happen: ask the next leader.
    *
-   * @param epoch names the change, and is logged with it: see {@link Listed}
+   * @param epoch names the change, and is logged with it: see {@link ListedInTopology}
    */
   public record ChangeMembers(long reign, List<Integer> members, long epoch) implements Request {
     public ChangeMembers {
@@ -124,23 +126,25 @@ public final class Log {
    * Advice, which is not answered: whether to put off handing the lead back to the preferred
    * member. It lapses with the reign, and once a {@link ChangeMembers} is answered.
    */
-  public record KeepLead(long reign, boolean keep) implements Request {}
+  public record KeepLeadership(long reign, boolean keep) implements Request {}
 
   /**
    * Advice, which is not answered: the client has sent a piece of its state to one that was told to
-   * {@link Fetch} it. The log may slow its proposals, so that it can keep what that copy needs.
+   * {@link FetchSnapshot} it. The log may slow its proposals, so that it can keep what that copy
+   * needs.
    *
    * @param from is empty for the first piece of a copy, and rises with each that follows
    * @param position that of the client when it cut the piece
    */
-  public record Copied(long reign, int copier, Bytes from, long position) implements Request {}
+  public record SnapshotChunkSent(long reign, int copier, Bytes from, long position)
+      implements Request {}
 
   /**
    * From the owner: the log is new, and these are its founders. All of them must be told the same.
    * A replica that holds anything, or has ever been retired, ignores it.
    */
-  public record Found(List<Integer> members) implements Request {
-    public Found {
+  public record Bootstrap(List<Integer> members) implements Request {
+    public Bootstrap {
       members = List.copyOf(members);
     }
   }
@@ -154,8 +158,8 @@ public final class Log {
    *     answered. A log from before it is obsolete
    * @param hosts every node that the log may count on: its members, and those of any change since
    */
-  public record Listed(long membersEpoch, List<Integer> hosts) implements Request {
-    public Listed {
+  public record ListedInTopology(long membersEpoch, List<Integer> hosts) implements Request {
+    public ListedInTopology {
       hosts = List.copyOf(hosts);
     }
   }
@@ -197,12 +201,14 @@ public final class Log {
    */
   public record ForceIfUnchanged(long term, long stored, ForceRestart order) implements Request {}
 
-  /** From the owner, for a node: how far has this log come since a {@link Citation#origin}? */
-  public record Corroborate(Citation origin, int node) implements Request, AboutCitations {}
+  /** From the owner, for a node: how far has this log come since a {@link LogDependency#origin}? */
+  public record VerifyDependency(LogDependency origin, int node)
+      implements Request, DependencyMessage {}
 
   /** From the owner: a member of each of these shards holds the place. */
-  public record Corroborated(List<Citation> cited) implements Request, AboutCitations {
-    public Corroborated {
+  public record DependenciesVerified(List<LogDependency> cited)
+      implements Request, DependencyMessage {
+    public DependenciesVerified {
       cited = List.copyOf(cited);
     }
   }
@@ -212,16 +218,17 @@ public final class Log {
    *
    * @param against the shards that lack what its clients have acted on, and may yet propose
    */
-  public record Canvass(List<Reach> ends, List<Integer> against, int node, long round)
-      implements Request, AboutCitations {
-    public Canvass {
+  public record RollbackCheck(List<LogExtent> ends, List<Integer> against, int node, long round)
+      implements Request, DependencyMessage {
+    public RollbackCheck {
       ends = List.copyOf(ends);
       against = List.copyOf(against);
     }
   }
 
-  /** From the owner: the outcome of {@link Resuming}. */
-  public record Canvassed(Citation end, boolean missesWrites) implements Request, AboutCitations {}
+  /** From the owner: the outcome of {@link RollbackCheckNeeded}. */
+  public record RollbackCheckResult(LogDependency end, boolean missesWrites)
+      implements Request, DependencyMessage {}
 
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
@@ -236,24 +243,25 @@ public final class Log {
    * The replica holds commands of a history that its log has abandoned, and the log does not need
    * it. It cannot catch up until it has been retired and created anew.
    */
-  public record Estranged() implements ToOwner {}
+  public record HistoryDiverged() implements ToOwner {}
 
   /** The replica leads a log that has gone on from disks alone since its first election. */
-  public record Resumed(List<Origin> origins) implements ToOwner {
-    public Resumed {
+  public record RecoveredFromDisks(List<RecoveryPoint> origins) implements ToOwner {
+    public RecoveredFromDisks {
       origins = List.copyOf(origins);
     }
   }
 
-  /** A member's answer to {@link Corroborate}: the last place that it holds. */
-  public record Holds(Citation place, int node) implements ToOwner, AboutCitations {}
+  /** A member's answer to {@link VerifyDependency}: the last place that it holds. */
+  public record HeldPosition(LogDependency place, int node) implements ToOwner, DependencyMessage {}
 
   /**
    * The replica cannot be elected until the logs that it cites have corroborated these. It says so
    * once, and again only if they change.
    */
-  public record Uncorroborated(List<Citation> cited) implements ToOwner, AboutCitations {
-    public Uncorroborated {
+  public record DependenciesUnverified(List<LogDependency> cited)
+      implements ToOwner, DependencyMessage {
+    public DependenciesUnverified {
       cited = List.copyOf(cited);
     }
   }
@@ -262,18 +270,18 @@ public final class Log {
    * The replica could be elected from disks alone, with a log that ends here. It first needs to
    * know that no other log depends on more.
    */
-  public record Resuming(Reach reach) implements ToOwner, AboutCitations {}
+  public record RollbackCheckNeeded(LogExtent reach) implements ToOwner, DependencyMessage {}
 
   /**
-   * The answer to {@link Canvass}: the shards that lack what this replica cites.
+   * The answer to {@link RollbackCheck}: the shards that lack what this replica cites.
    *
    * @param trusted false if it has restarted on a disk that may be of an abandoned history
    * @param reigning whether its client leads in this term
    */
-  public record Objections(
+  public record RollbackCheckReply(
       List<Integer> shards, boolean trusted, long term, boolean reigning, int node, long round)
-      implements ToOwner, AboutCitations {
-    public Objections {
+      implements ToOwner, DependencyMessage {
+    public RollbackCheckReply {
       shards = List.copyOf(shards);
     }
   }
@@ -283,21 +291,21 @@ public final class Log {
 
   /**
    * The next committed command. During a reign these are that reign's own proposals, in order: a
-   * {@link Follow} comes before any other.
+   * {@link BecameFollower} comes before any other.
    */
   public record Apply(long position, Object command) implements Notice {}
 
   /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
-  public record Lead(long reign) implements Notice {}
+  public record BecameLeader(long reign) implements Notice {}
 
   /**
-   * Follows a {@link Lead}: the place after which its proposals go, and what the log cites.
+   * Follows a {@link BecameLeader}: the place after which its proposals go, and what the log cites.
    *
    * @param forcedAt the index of its last forced restart, or 0 if it remembers none
    */
-  public record Begins(Citation place, List<Citation> cited, long forcedAt)
-      implements Notice, AboutCitations {
-    public Begins {
+  public record LeadershipStart(LogDependency place, List<LogDependency> cited, long forcedAt)
+      implements Notice, DependencyMessage {
+    public LeadershipStart {
       cited = List.copyOf(cited);
     }
   }
@@ -305,13 +313,13 @@ public final class Log {
   /**
    * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.
    */
-  public record Follow(int leader) implements Notice {}
+  public record BecameFollower(int leader) implements Notice {}
 
   /**
-   * Answers every {@link Confirm} of this reign up to {@code id}: when the replica took that
-   * request, no later reign had applied or confirmed anything, anywhere.
+   * Answers every {@link ConfirmLeadership} of this reign up to {@code id}: when the replica took
+   * that request, no later reign had applied or confirmed anything, anywhere.
    */
-  public record Confirmed(long reign, long id) implements Notice {}
+  public record LeadershipConfirmed(long reign, long id) implements Notice {}
 
   /**
    * The next commands are forgotten, so the client should copy the state of the client on node
@@ -320,7 +328,7 @@ public final class Log {
    * <p>The client answers with one {@link Open}. The source may be dead or behind, so the client
    * must be able to give up: it opens where it was, and is told again whom to ask.
    */
-  public record Fetch(int from, long atLeast) implements Notice {}
+  public record FetchSnapshot(int from, long atLeast) implements Notice {}
 
   /**
    * After a {@link ForceRestart}: the client's state now stands at this much higher position. It

@@ -20,7 +20,7 @@ public sealed interface Op {
     return key().length() + value.length();
   }
 
-  /** Gives a {@link Result.Value}. */
+  /** Gives a {@link OpResult.Value}. */
   record Get(Bytes key) implements Op {}
 
   /** Gives 1 or 0. */

@@ -9,7 +9,7 @@ import dev.piecewise.machine.Ref;
  *
  * <p>A request may be dropped, as it is while the directory is down or its shard is busy with
  * another change. So a client asks again, at any desk, until it is answered. However often it is
- * asked, an id has one {@link Outcome}, and its change is made at most once. Answers may be
+ * asked, an id has one {@link ChangeOutcome}, and its change is made at most once. Answers may be
  * repeated.
  */
 public final class Placement {
@@ -17,7 +17,7 @@ public final class Placement {
   public static final Interface<Answer> CLIENT = Interface.of("placement client", Answer.class);
 
   /** Is told each newer chart that its node learns of. Every such chart was once the truth. */
-  public static final Interface<Chart> WATCHER = Interface.of("chart watcher", Chart.class);
+  public static final Interface<Topology> WATCHER = Interface.of("chart watcher", Topology.class);
 
   private Placement() {}
 
@@ -26,7 +26,7 @@ public final class Placement {
    *
    * @param id never used for another change. Only the latest thousand or so are remembered
    */
-  public record Ask(long id, Change change, Ref<Answer> client) {}
+  public record Ask(long id, TopologyChange change, Ref<Answer> client) {}
 
-  public record Answer(long id, Outcome outcome) {}
+  public record Answer(long id, ChangeOutcome outcome) {}
 }

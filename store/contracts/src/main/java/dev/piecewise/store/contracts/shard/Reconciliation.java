@@ -48,16 +48,16 @@ public final class Reconciliation {
   public record HandOver(ShardMap.Range range) implements Order {}
 
   /** Has a shard that owns nothing take these slots, with whatever rows it has of them. */
-  public record Adopt(Span slots) implements Order {}
+  public record Adopt(SlotRange slots) implements Order {}
 
   /** The shard has lost writes and gone on by itself, so no earlier watch may hold. */
   public record NoteLoss(long name) implements Order {}
 
   /** Looks for an id in this slot whose outcome the attempt wrote. Answered by {@link Evidence}. */
-  public record FindOutcome(Attempt attempt, int slot, Ref<Input> reconciler) implements Order {}
+  public record FindOutcome(AttemptId attempt, int slot, Ref<Input> reconciler) implements Order {}
 
   /** Decides an {@link Orphan}. */
-  public record ForceDecision(Attempt attempt, boolean commit) implements Order {}
+  public record ForceDecision(AttemptId attempt, boolean commit) implements Order {}
 
   /** To the reconciler. */
   public sealed interface Input {}
@@ -79,7 +79,7 @@ public final class Reconciliation {
   public record State(
       long round,
       int shard,
-      Optional<Span> held,
+      Optional<SlotRange> held,
       List<Start> splitPoints,
       List<Start> rangeStarts,
       long inheritedIn,
@@ -111,7 +111,7 @@ public final class Reconciliation {
    * @param declined whether a part is known to have been declined, so that it cannot have committed
    */
   public record Orphan(
-      Attempt attempt,
+      AttemptId attempt,
       List<Integer> slots,
       Optional<Bytes> id,
       List<Bytes> keys,
@@ -123,5 +123,5 @@ public final class Reconciliation {
   }
 
   /** The id whose outcome the attempt wrote, which proves that it committed; or none. */
-  public record Evidence(Attempt attempt, int slot, Optional<Bytes> id) implements Input {}
+  public record Evidence(AttemptId attempt, int slot, Optional<Bytes> id) implements Input {}
 }

@@ -50,7 +50,7 @@ public final class Resharding {
   /**
    * Asks the shard to hand its slots from {@code at} upwards to a child, which is running and has
    * never been named in another split. It replaces an unfinished split of a lower epoch, if that
-   * can still be called off. Answered by {@link SplitDone} or {@link SplitOff}.
+   * can still be called off. Answered by {@link SplitDone} or {@link SplitCancelled}.
    *
    * <p>It never names the slot of an earlier split that was done, unless the topology has lost that
    * split. Then the shard hands whatever it still has of those slots to this child instead, unless
@@ -72,13 +72,13 @@ public final class Resharding {
    *
    * @param child a topology that has gone back may not know under which epoch this got the slots
    */
-  public record CallOff(long epoch, int child, Ref<Report> director) implements Order {}
+  public record CancelSplit(long epoch, int child, Ref<Report> director) implements Order {}
 
-  /** Answered by {@link Weight}, even by a child that owns nothing yet. */
-  public record Weigh(Ref<Report> director) implements Order {}
+  /** Answered by {@link SizeReport}, even by a child that owns nothing yet. */
+  public record QuerySize(Ref<Report> director) implements Order {}
 
   /** Tells any replica of a map, so that it can find its fellows. It is not answered. */
-  public record Chart(ShardMap map) implements Order {}
+  public record ShardMapUpdate(ShardMap map) implements Order {}
 
   /** From a shard's leader to placement. */
   public sealed interface Report {}
@@ -93,13 +93,14 @@ public final class Resharding {
    * The split of this epoch has not happened and never will, so its child may be erased. It was
    * called off or replaced, or its slot would have left the shard nothing to give or to keep.
    */
-  public record SplitOff(int shard, long epoch) implements Report {}
+  public record SplitCancelled(int shard, long epoch) implements Report {}
 
   /**
    * How things stood a moment ago, perhaps with a leader that was already deposed.
    *
    * @param keysCopied how far a split that is under way has come; otherwise 0
    */
-  public record Weight(int shard, int leader, Optional<Span> slots, long keys, long keysCopied)
+  public record SizeReport(
+      int shard, int leader, Optional<SlotRange> slots, long keys, long keysCopied)
       implements Report {}
 }

@@ -4,7 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -14,7 +14,7 @@ import java.util.List;
  * may be lost, so a coordinator resends until it is answered. Resending is always harmless.
  *
  * <p>A shard that waits too long for a {@link Decide} finds the decision out by itself (see {@link
- * Fellow}), so a coordinator may stop at any time.
+ * PeerShard}), so a coordinator may stop at any time.
  */
 public final class Shard {
   public static final Interface<Request> REPLICA = Interface.of("shard", Request.class);
@@ -40,9 +40,15 @@ public final class Shard {
    * <p>After a split, the same request may be sent to the new owner of the part's slot. If the part
    * now has keys on both sides and no vote, it is refused, and the attempt has to be cut anew.
    *
-   * @param slots the {@link Part#slot} of every part, this one included; one for each shard
+   * @param slots the {@link Subtransaction#slot} of every part, this one included; one for each
+   *     shard
    */
-  public record Prepare(Attempt attempt, Age age, List<Integer> slots, Part part, Ref<Reply> client)
+  public record Prepare(
+      AttemptId attempt,
+      TransactionAge age,
+      List<Integer> slots,
+      Subtransaction part,
+      Ref<Reply> client)
       implements Request {
     public Prepare {
       slots = List.copyOf(slots);
@@ -51,15 +57,15 @@ public final class Shard {
 
   /**
    * A prepare that claims an id, and must not run if it is held up until the id may have been
-   * forgotten. A shard that forgets ids refuses it in any other {@link Judge#generation} than this
-   * one.
+   * forgotten. A shard that forgets ids refuses it in any other {@link VoteEvaluator#generation}
+   * than this one.
    *
    * @param generation the last that the sender has heard of from this shard, or 0
    */
-  public record Dated(Prepare prepare, long generation) implements Request {}
+  public record PrepareInGeneration(Prepare prepare, long generation) implements Request {}
 
   /** Asks for the vote on a part, and has it refused if there is none yet. Answered as above. */
-  public record Withdraw(Attempt attempt, int slot, Ref<Reply> client) implements Request {}
+  public record Withdraw(AttemptId attempt, int slot, Ref<Reply> client) implements Request {}
 
   /**
    * Tells the decision, and is not answered. The sender promises that it has seen a {@link Vote.No}
@@ -68,11 +74,12 @@ public final class Shard {
    * <p>It may also abort an attempt that cannot write, because no part does or one has declined, if
    * it makes no more use of that attempt's votes.
    */
-  public record Decide(Attempt attempt, boolean commit) implements Request {}
+  public record Decide(AttemptId attempt, boolean commit) implements Request {}
 
   /** A decision, with the places at which the votes that it follows from are committed. */
-  public record CitingDecide(Decide decide, List<Citation> cited) implements Request {
-    public CitingDecide {
+  public record DecideWithDependencies(Decide decide, List<LogDependency> cited)
+      implements Request {
+    public DecideWithDependencies {
       cited = List.copyOf(cited);
     }
   }
@@ -82,7 +89,8 @@ public final class Shard {
    * Voted}. Nothing is written, logged or held. This serves reads within one shard, and with a
    * claim it looks up an id.
    */
-  public record Read(Attempt attempt, Part part, Ref<Reply> client) implements Request {}
+  public record Read(AttemptId attempt, Subtransaction part, Ref<Reply> client)
+      implements Request {}
 
   /**
    * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the
@@ -100,14 +108,14 @@ public final class Shard {
   }
 
   /**
-   * Asks for about {@code limit} keys in the order of their {@link Cursors cursors}; answered by
-   * {@link Keys}. To flush a shard, scan it and delete what is found.
+   * Asks for about {@code limit} keys in the order of their {@link ScanCursors cursors}; answered
+   * by {@link Keys}. To flush a shard, scan it and delete what is found.
    */
-  public record Scan(Attempt attempt, long cursor, int limit, Ref<Reply> client)
+  public record Scan(AttemptId attempt, long cursor, int limit, Ref<Reply> client)
       implements Request {}
 
   /** Asks the owner of a slot how many keys it has; answered by {@link Counted}. */
-  public record Count(Attempt attempt, int slot, Ref<Reply> client) implements Request {}
+  public record Count(AttemptId attempt, int slot, Ref<Reply> client) implements Request {}
 
   /** Asks a replica who leads; answered by {@link Leader}. */
   public record Probe(Ref<Reply> client) implements Request {}
@@ -116,33 +124,34 @@ public final class Shard {
   public sealed interface Reply {}
 
   /** The vote on the part that {@code slot} names. */
-  public record Voted(Attempt attempt, int slot, Vote vote) implements Reply {}
+  public record Voted(AttemptId attempt, int slot, Vote vote) implements Reply {}
 
   /** A vote, with a place in its shard's log at which it is committed. */
-  public record CitableVote(Voted voted, Citation place) implements Reply {}
+  public record VotedWithPosition(Voted voted, LogDependency place) implements Reply {}
 
   /**
    * The vote cannot be repeated, and the attempt may have committed, or may yet. Either it is so
    * old that the vote, if there was one, is forgotten, or the vote read too much to be logged
    * whole.
    */
-  public record Forgotten(Attempt attempt, int slot) implements Reply {}
+  public record Forgotten(AttemptId attempt, int slot) implements Reply {}
 
   /**
    * Every key that was there throughout the scan, with a cursor from the one asked up to but not
    * including {@code next}, and no key that was absent throughout. It may be none. They are in the
    * order of their cursors.
    *
-   * @param next where to go on, perhaps in another shard; {@link Cursors#END} after the last slot
+   * @param next where to go on, perhaps in another shard; {@link ScanCursors#END} after the last
+   *     slot
    */
-  public record Keys(Attempt attempt, List<Bytes> keys, long next) implements Reply {
+  public record Keys(AttemptId attempt, List<Bytes> keys, long next) implements Reply {
     public Keys {
       keys = List.copyOf(keys);
     }
   }
 
   /** Counts every key that was in these slots throughout, and none that was absent throughout. */
-  public record Counted(Attempt attempt, Span slots, long keys) implements Reply {}
+  public record Counted(AttemptId attempt, SlotRange slots, long keys) implements Reply {}
 
   /**
    * Advice, which may be stale or wrong. It says nothing about any attempt, since a copy of the
@@ -165,8 +174,11 @@ public final class Shard {
   /** A replica that knows no leader, perhaps because it was left behind, knows of these nodes. */
   public record Relocated(ShardMap.Owner owner) implements Hint {}
 
-  /** The shard has reached this generation. Sent before it refuses a {@link Dated} of another. */
-  public record Aged(int shard, long generation) implements Hint {}
+  /**
+   * The shard has reached this generation. Sent before it refuses a {@link PrepareInGeneration} of
+   * another.
+   */
+  public record GenerationHint(int shard, long generation) implements Hint {}
 
   /** The shard refuses attempts stamped below this. Sent along with each answer to one of those. */
   public record Sealed(long below) implements Hint {}
@@ -175,5 +187,5 @@ public final class Shard {
    * The shard has seen a transaction that was born at this time, well after one that the
    * coordinator has sent since. Transactions that begin from now on should be younger.
    */
-  public record LatestBirth(long millis) implements Hint {}
+  public record ClockHint(long millis) implements Hint {}
 }

@@ -1,8 +1,8 @@
 package dev.piecewise.store.contracts.shard;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Failure;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.OpResult;
 import java.util.List;
 
 /**
@@ -17,9 +17,10 @@ public sealed interface Vote {
   /** About how many bytes its results take. */
   default int resultBytes() {
     int bytes = 0;
-    if (this instanceof Yes(List<Result> results)) {
-      for (Result result : results) {
-        bytes += result instanceof Result.Value(var value) ? value.orElse(Bytes.EMPTY).length() : 1;
+    if (this instanceof Yes(List<OpResult> results)) {
+      for (OpResult opResult : results) {
+        bytes +=
+            opResult instanceof OpResult.Value(var value) ? value.orElse(Bytes.EMPTY).length() : 1;
       }
     }
     return bytes;
@@ -27,26 +28,26 @@ public sealed interface Vote {
 
   /** Whether its results include stored values, which may be far larger than the request. */
   default boolean showsValues() {
-    return this instanceof Yes(List<Result> results)
+    return this instanceof Yes(List<OpResult> results)
         && results.stream()
-            .anyMatch(it -> it instanceof Result.Value(var value) && value.isPresent());
+            .anyMatch(it -> it instanceof OpResult.Value(var value) && value.isPresent());
   }
 
   /** Every operation holds, with these results, and the id is free or is being renewed. */
-  record Yes(List<Result> results) implements Vote {
+  record Yes(List<OpResult> results) implements Vote {
     public Yes {
       results = List.copyOf(results);
     }
   }
 
   /** The id is free, and the part's operation at {@code index} is its first false one. */
-  record Declined(int index, Failure why) implements Vote {}
+  record Declined(int index, OpFailure why) implements Vote {}
 
   /** A vote that aborts the attempt whatever the others are. */
   sealed interface No extends Vote {}
 
   /** The id has this outcome already. */
-  record Known(Outcome outcome) implements No {}
+  record Known(RecordedOutcome outcome) implements No {}
 
   /**
    * The id has no outcome on record, and its deadline has expired: no claim with that deadline gets

@@ -2,7 +2,7 @@ package dev.piecewise.store.contracts.store;
 
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,12 +43,12 @@ public record ShardMap(List<Range> ranges) {
    * @param epoch that of the split which gave the owner its slots
    */
   public record Range(int first, int last, Owner owner, long epoch) {
-    public Range(Span slots, Owner owner, long epoch) {
+    public Range(SlotRange slots, Owner owner, long epoch) {
       this(slots.first(), slots.last(), owner, epoch);
     }
 
-    public Span slots() {
-      return new Span(first, last);
+    public SlotRange slots() {
+      return new SlotRange(first, last);
     }
   }
 
@@ -99,7 +99,7 @@ public record ShardMap(List<Range> ranges) {
     return ranges.stream().filter(range -> range.owner().shard() == shard).toList();
   }
 
-  public List<Span> slotsOf(int shard) {
+  public List<SlotRange> slotsOf(int shard) {
     return rangesOf(shard).stream().map(Range::slots).toList();
   }
 

@@ -35,7 +35,7 @@ public final class Store {
     }
   }
 
-  public record Reply(long tag, Answer answer) {}
+  public record Reply(long tag, CommandResult answer) {}
 
   /** The client reads no more replies. Its open requests may still take effect. */
   public record Departure(Ref<Reply> client) {}

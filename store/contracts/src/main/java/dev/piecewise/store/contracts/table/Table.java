@@ -3,18 +3,18 @@ package dev.piecewise.store.contracts.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
-import dev.piecewise.store.contracts.log.Citation;
+import dev.piecewise.store.contracts.log.LogDependency;
 import java.util.List;
 
 /**
  * A replicated, ordered map from keys to values. Each replica serves one client, which has the same
  * node and name.
  *
- * <p>A client can use the table only during a <em>reign</em>, from {@link Lead} to the next {@link
- * Follow} or crash. Requests that name a reign which has ended are ignored. A replica may be
- * deposed long before it says so. Until then it still answers reads, from a table that others have
- * since changed, so <b>what a client has read is known to be fresh only once a later {@link Write}
- * or {@link Confirm} is acknowledged</b>.
+ * <p>A client can use the table only during a <em>reign</em>, from {@link BecameLeader} to the next
+ * {@link BecameFollower} or crash. Requests that name a reign which has ended are ignored. A
+ * replica may be deposed long before it says so. Until then it still answers reads, from a table
+ * that others have since changed, so <b>what a client has read is known to be fresh only once a
+ * later {@link Write} or {@link ConfirmLeadership} is acknowledged</b>.
  *
  * <p>A reign's writes commit in order and without gaps. Those that were never acknowledged may
  * still commit after the reign has ended, but not after a later reign has had any answer.
@@ -58,8 +58,8 @@ public final class Table {
   }
 
   /** The reign's next {@link Write} depends on these places in other shards' logs. */
-  public record Cite(long reign, List<Citation> cited) implements Request {
-    public Cite {
+  public record DependOn(long reign, List<LogDependency> cited) implements Request {
+    public DependOn {
       cited = List.copyOf(cited);
     }
   }
@@ -80,7 +80,8 @@ public final class Table {
   /**
    * Asks for the first {@code limit} rows from {@code from} up to but not including {@code to}.
    *
-   * @param bytes the answer ends early with the row that takes its {@link Sizes size} to this
+   * @param bytes the answer ends early with the row that takes its {@link SizeEstimates size} to
+   *     this
    */
   public record Scan(long reign, long id, Bytes from, Bytes to, int limit, int bytes)
       implements Query {
@@ -96,7 +97,7 @@ public final class Table {
    *
    * @param number above 0, and above that of the reign's previous {@code Confirm}
    */
-  public record Confirm(long reign, long number) implements Request {}
+  public record ConfirmLeadership(long reign, long number) implements Request {}
 
   /**
    * Asks that these nodes hold the replicas. A later request replaces this one. If the reign ends
@@ -114,7 +115,7 @@ public final class Table {
    * Advice, which is not answered: whether the client has long work in hand that ends with its
    * reign. If so, the lead is not handed back to the preferred replica.
    */
-  public record KeepLead(long reign, boolean keep) implements Request {}
+  public record KeepLeadership(long reign, boolean keep) implements Request {}
 
   /** The client's last message, in answer to {@link Closing}. It stops. */
   public record Closed() implements Request {
@@ -132,23 +133,24 @@ public final class Table {
    *
    * @param reign 1 for the first since this node started, and one more for each that follows
    */
-  public record Lead(long reign) implements Reply {}
+  public record BecameLeader(long reign) implements Reply {}
 
   /**
-   * Follows a {@link Lead} at once, if an operator has restarted the log from a replica that had
-   * not caught up with a copy. Each row was then committed, but not all at one time.
+   * Follows a {@link BecameLeader} at once, if an operator has restarted the log from a replica
+   * that had not caught up with a copy. Each row was then committed, but not all at one time.
    */
   public record Torn(long reign) implements Reply {}
 
   /**
    * Comes before a reign's first answer, if other shards may cite this one. Write number {@code n}
-   * commits {@code n} commands {@linkplain Citation#after after} this place.
+   * commits {@code n} commands {@linkplain LogDependency#after after} this place.
    *
    * @param cited what the table depends on so far
    * @param forcedAt names the last forced restart of its log, or is 0 if that remembers none
    */
-  public record Begins(Citation place, List<Citation> cited, long forcedAt) implements Reply {
-    public Begins {
+  public record LeadershipStart(LogDependency place, List<LogDependency> cited, long forcedAt)
+      implements Reply {
+    public LeadershipStart {
       cited = List.copyOf(cited);
     }
   }
@@ -158,7 +160,7 @@ public final class Table {
    *
    * @param leader the node to try instead, or {@link #NO_LEADER}; it may be wrong
    */
-  public record Follow(int leader) implements Reply {}
+  public record BecameFollower(int leader) implements Reply {}
 
   /** This write is committed and durable. Each is acknowledged by itself, in order. */
   public record Written(long reign, long number) implements Reply {}
@@ -174,11 +176,11 @@ public final class Table {
   }
 
   /**
-   * The reign still held when this {@link Confirm} was asked. It answers the earlier ones too,
-   * which may get no answer of their own. It says nothing about writes that await their {@link
+   * The reign still held when this {@link ConfirmLeadership} was asked. It answers the earlier ones
+   * too, which may get no answer of their own. It says nothing about writes that await their {@link
    * Written}.
    */
-  public record Confirmed(long reign, long number) implements Reply {}
+  public record LeadershipConfirmed(long reign, long number) implements Reply {}
 
   /** The replica's last message: its owner is retiring it. Answered by {@link Closed}. */
   public record Closing() implements Reply {}

@@ -35,11 +35,11 @@ class OpsTest {
   @Test
   void anOperationSeesTheWritesBeforeIt() {
     assertThat(run(new Op.Add(KEY, 5), new Op.Add(KEY, -5, 0), new Op.Add(KEY, -1, 0)))
-        .isEqualTo(new Meaning.FailedAt(2, Failure.CONDITION));
+        .isEqualTo(new OpEvaluator.FailedAt(2, OpFailure.CONDITION));
     assertThat(run(new Op.Add(KEY, Long.MIN_VALUE), new Op.Increment(KEY, -1)))
-        .isEqualTo(new Meaning.FailedAt(1, Failure.OVERFLOW));
+        .isEqualTo(new OpEvaluator.FailedAt(1, OpFailure.OVERFLOW));
     assertThat(run(new Op.Append(KEY, KEY), new Op.Add(KEY, 1)))
-        .isEqualTo(new Meaning.FailedAt(1, Failure.NOT_AN_INTEGER));
+        .isEqualTo(new OpEvaluator.FailedAt(1, OpFailure.NOT_AN_INTEGER));
   }
 
   @Test
@@ -67,38 +67,42 @@ class OpsTest {
     var random = new Random(1);
     for (int trial = 0; trial < 20_000; trial++) {
       List<Op> ops = random.ints(6, 0, any.size()).mapToObj(any::get).toList();
-      assertThat(Meaning.run(ops, _ -> Cell.ABSENT)).as("%s", ops).isEqualTo(oneByOne(ops));
+      assertThat(OpEvaluator.run(ops, _ -> VersionedValue.ABSENT))
+          .as("%s", ops)
+          .isEqualTo(oneByOne(ops));
     }
   }
 
-  private static Meaning.Run oneByOne(List<Op> ops) {
-    Cell cell = Cell.ABSENT;
-    var results = new ArrayList<Result>();
+  private static OpEvaluator.Run oneByOne(List<Op> ops) {
+    VersionedValue versionedValue = VersionedValue.ABSENT;
+    var results = new ArrayList<OpResult>();
     for (Op op : ops) {
-      switch (Meaning.apply(op, cell)) {
-        case Meaning.Failed(Failure why) -> {
-          return new Meaning.FailedAt(results.size(), why);
+      switch (OpEvaluator.apply(op, versionedValue)) {
+        case OpEvaluator.Failed(OpFailure why) -> {
+          return new OpEvaluator.FailedAt(results.size(), why);
         }
-        case Meaning.Held(Cell after, Result result) -> {
-          cell = after;
-          results.add(result);
+        case OpEvaluator.Held(VersionedValue after, OpResult opResult) -> {
+          versionedValue = after;
+          results.add(opResult);
         }
       }
     }
-    return new Meaning.AllHeld(
-        results, new TreeMap<>(cell.equals(Cell.ABSENT) ? Map.of() : Map.of(KEY, cell)));
+    return new OpEvaluator.AllHeld(
+        results,
+        new TreeMap<>(
+            versionedValue.equals(VersionedValue.ABSENT) ? Map.of() : Map.of(KEY, versionedValue)));
   }
 
   @Test
   void aKeyThatCameAndWentWasTouchedButAnIdleDeleteTouchesNothing() {
     assertThat(run(new Op.Set(KEY, KEY), new Op.Delete(KEY), new Op.IfVersion(KEY, 0)))
-        .isEqualTo(new Meaning.FailedAt(2, Failure.CONDITION));
+        .isEqualTo(new OpEvaluator.FailedAt(2, OpFailure.CONDITION));
     assertThat(run(new Op.Delete(KEY), new Op.IfVersion(KEY, 0)))
-        .isInstanceOf(Meaning.AllHeld.class);
+        .isInstanceOf(OpEvaluator.AllHeld.class);
   }
 
-  private static Meaning.Run run(Op... ops) {
-    return Meaning.run(List.of(ops), _ -> Cell.ABSENT);
+  private static OpEvaluator.Run run(Op... ops) {
+    return OpEvaluator.run(List.of(ops), _ -> VersionedValue.ABSENT);
   }
 
   private static int slot(String key) {

@@ -2,7 +2,7 @@ package dev.piecewise.store.contracts.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -57,7 +57,7 @@ class ShardMapTest {
       var moved = new ShardMap.Owner(range.owner().shard(), List.of(epoch), epoch);
       return new ShardMap.Range(range.slots(), moved, range.epoch());
     }
-    Span upper = range.slots().from(random.nextInt(range.first(), range.last()) + 1);
+    SlotRange upper = range.slots().from(random.nextInt(range.first(), range.last()) + 1);
     return new ShardMap.Range(upper, new ShardMap.Owner(1 + epoch, List.of(0), epoch), epoch);
   }
 }

@@ -2,7 +2,7 @@ package dev.piecewise.store.coordinator.checks;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
@@ -28,81 +28,84 @@ public final class CoordinatorChecks implements Suite {
   }
 
   @Override
-  public List<Counterpart> counterparts() {
-    return List.of(Counterpart.at(StoreModel.class, Coordinators::standingFor));
+  public List<ModelImplementation> counterparts() {
+    return List.of(ModelImplementation.at(StoreModel.class, CoordinatorPieces::standingFor));
   }
 
   private static List<Check> exhaustive() {
     return List.of(
-        Scene.small(Workload.conflict())
+        CoordinatorScenario.small(CoordinatorWorkload.conflict())
             .resolving(0)
             .safety("safety.conflict")
             .reachesMark(COMMITTED, DECLINED, "retried")
             .search(Search.exhaustive(TIGHT.crashes(1))),
-        Scene.small(Workload.conflict())
+        CoordinatorScenario.small(CoordinatorWorkload.conflict())
             .resolving(1)
             .refinement("refines.conflict")
             .reachesMark(COMMITTED, DECLINED, "retried")
             .search(Search.exhaustive(TIGHT)),
-        Scene.small(Workload.resentId())
+        CoordinatorScenario.small(CoordinatorWorkload.resentId())
             .resolving(0)
             .refinement("refines.resend")
             .reachesMark(COMMITTED, DECLINED)
             .search(Search.exhaustive(TIGHT)),
-        Scene.small(Workload.lateResend())
+        CoordinatorScenario.small(CoordinatorWorkload.lateResend())
             .resolving(0)
             .refinement("refines.late-resend")
-            .clockReadings(Workload.DEADLINE_MILLIS, Workload.DEADLINE_MILLIS + 1)
+            .clockReadings(
+                CoordinatorWorkload.DEADLINE_MILLIS, CoordinatorWorkload.DEADLINE_MILLIS + 1)
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT)),
-        Scene.small(Workload.earlyResend())
+        CoordinatorScenario.small(CoordinatorWorkload.earlyResend())
             .refinement("refines.early-resend")
-            .clockReadings(Workload.DEADLINE_MILLIS - 1, Workload.DEADLINE_MILLIS)
+            .clockReadings(
+                CoordinatorWorkload.DEADLINE_MILLIS - 1, CoordinatorWorkload.DEADLINE_MILLIS)
             .reachesMark(COMMITTED, "answered TooFar")
             .search(Search.exhaustive(TIGHT)),
-        Scene.small(Workload.movedDeadline(Workload.DEADLINE_MILLIS))
+        CoordinatorScenario.small(
+                CoordinatorWorkload.movedDeadline(CoordinatorWorkload.DEADLINE_MILLIS))
             .forgetting()
             .refinement("refines.moved-deadline")
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT.mishaps(1))),
-        Scene.small(Workload.movedDeadline(RunOnce.NO_DEADLINE))
+        CoordinatorScenario.small(CoordinatorWorkload.movedDeadline(RunOnce.NO_DEADLINE))
             .forgetting()
             .refinement("refines.added-deadline")
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT.mishaps(1))),
-        Scene.small(Workload.oneTransfer())
+        CoordinatorScenario.small(CoordinatorWorkload.oneTransfer())
             .resolving(2)
             .safety("safety.timeout")
             .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT, "withdrew an attempt")
             .search(Search.exhaustive(TIGHT.timers(2))),
-        Scene.small(Workload.auditedTransfer())
+        CoordinatorScenario.small(CoordinatorWorkload.auditedTransfer())
             .resolving(0)
             .refinement("refines.timeout")
             .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT, "withdrew an attempt")
             .search(Search.exhaustive(TIGHT.timers(2))),
-        Scene.small(Workload.oneIncrement())
+        CoordinatorScenario.small(CoordinatorWorkload.oneIncrement())
             .retrying()
             .splitting()
             .refinement("refines.new-map")
             .reachesMark(COMMITTED, "retried")
             .search(Search.exhaustive(TIGHT.timers(2).duplicates(1))),
-        Scene.small(Workload.straddler())
+        CoordinatorScenario.small(CoordinatorWorkload.straddler())
             .retrying()
             .splitting()
             .resolving(1)
             .refinement("refines.straddler")
             .reachesMark(COMMITTED, "retried", "map is stale")
             .search(Search.exhaustive(TIGHT.timers(1))),
-        Scene.small(Workload.oneIncrement())
+        CoordinatorScenario.small(CoordinatorWorkload.oneIncrement())
             .retrying()
             .refinement("refines.forgetting")
             .reachesMark(COMMITTED, "attempt forgotten")
             .search(Search.exhaustive(TIGHT.mishaps(2).timers(2))),
-        Scene.small(Workload.oneIncrement())
+        CoordinatorScenario.small(CoordinatorWorkload.oneIncrement())
             .progress("progress.bad-advice")
             .reachesMark(COMMITTED, "found a leader")
             .search(Search.exhaustive(TIGHT.mishaps(2).timers(1))),
-        Scene.small(Workload.oneTransfer())
+        CoordinatorScenario.small(CoordinatorWorkload.oneTransfer())
             .resolving(0)
             .progress("progress.transfer")
             .reaches("a crash", view -> view.crashes() > 0)
@@ -112,7 +115,7 @@ public final class CoordinatorChecks implements Suite {
 
   private static List<Check> deep() {
     return List.of(
-        Scene.large(Workload.busyLedger())
+        CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
             .safety("safety.ledger")
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)
@@ -120,49 +123,49 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
             .reachesMark("found a leader", "resent", "refused: too much work")
             .search(Search.deep(LOOSE, 2000, 400)),
-        Scene.large(Workload.ledger())
+        CoordinatorScenario.large(CoordinatorWorkload.ledger())
             .splitting()
             .refinement("refines.ledger")
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
             .search(Search.deep(LOOSE, 1000, 300)),
-        Scene.large(Workload.ids())
+        CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")
             .clockReadings(0, 1000, 2000)
             .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
             .search(Search.deep(LOOSE, 1000, 300)),
-        Scene.large(Workload.staleResend())
+        CoordinatorScenario.large(CoordinatorWorkload.staleResend())
             .splitting()
             .refinement("refines.stale-resend")
             .clockReadings(0, 1000, 2000)
             .reachesMark(
                 COMMITTED, TRY_AGAIN, "refused: waited for too long", "withdrew an attempt")
             .search(Search.deep(LOOSE, 300, 200)),
-        Scene.large(Workload.conditions())
+        CoordinatorScenario.large(CoordinatorWorkload.conditions())
             .splitting()
             .refinement("refines.conditions")
             .reachesMark(COMMITTED, DECLINED, "map is stale")
             .search(Search.deep(LOOSE, 2000, 300)),
-        Scene.large(Workload.anything())
+        CoordinatorScenario.large(CoordinatorWorkload.anything())
             .refinement("refines.anything")
             .reachesMark(COMMITTED, DECLINED, "answered IdReused")
             .search(Search.deep(LOOSE, 500, 400)),
-        Scene.large(Workload.sweeps())
+        CoordinatorScenario.large(CoordinatorWorkload.sweeps())
             .refinement("refines.sweeps")
             .reachesMark("answered Keys", "answered Size")
             .search(Search.deep(LOOSE, 1000, 300)),
-        Scene.large(Workload.sweeps())
+        CoordinatorScenario.large(CoordinatorWorkload.sweeps())
             .splitting()
             .refinement("refines.sweeps-in-a-split")
             .reachesMark("answered Keys", "answered Size", "map is stale")
             .search(Search.deep(LOOSE, 300, 300)),
-        Scene.small(Workload.auditedTransfer())
+        CoordinatorScenario.small(CoordinatorWorkload.auditedTransfer())
             .retrying()
             .refinement("refines.doubt")
             .reachesMark("attempt forgotten", IN_DOUBT)
             .search(Search.deep(LOOSE, 10_000, 100)),
-        Scene.large(Workload.busyLedger())
+        CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
             .splitting()
             .progress("progress.ledger")
             .clockReadings(0, 1000, 5000)
@@ -173,44 +176,44 @@ public final class CoordinatorChecks implements Suite {
   /** The clock's readings make answers late, and prompt again. */
   private static List<Check> admission() {
     return List.of(
-        Scene.small(Workload.threeIncrements())
-            .with(Coordinators.QUEUEING)
+        CoordinatorScenario.small(CoordinatorWorkload.threeIncrements())
+            .with(CoordinatorPieces.QUEUEING)
             .refinement("refines.admission")
             .reachesMark(
                 COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
             .search(Search.exhaustive(TIGHT.timers(1))),
-        Scene.small(Workload.smallBurst())
-            .with(Coordinators.QUEUEING_AND_SHEDDING)
+        CoordinatorScenario.small(CoordinatorWorkload.smallBurst())
+            .with(CoordinatorPieces.QUEUEING_AND_SHEDDING)
             .refinement("refines.admission.shedding")
             .reachesMark(
                 COMMITTED, "waited for admission", "refused: overload", "refused: too much work")
             .reachesMark(ANSWERED_EARLY)
             .search(Search.exhaustive(TIGHT.timers(1))),
-        Scene.large(Workload.busyLedger())
-            .with(Coordinators.CROWDED)
+        CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
+            .with(CoordinatorPieces.CROWDED)
             .safety("safety.crowded")
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
             .reachesMark("admitted while clients resend")
             .search(Search.deep(LOOSE, 1000, 400)),
-        Scene.large(Workload.burstBesideOthers())
-            .with(Coordinators.SHEDDING)
+        CoordinatorScenario.large(CoordinatorWorkload.burstBesideOthers())
+            .with(CoordinatorPieces.SHEDDING)
             .refinement("refines.crowded")
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
             .reachesMark(ANSWERED_EARLY)
             .search(Search.deep(LOOSE, 500, 300)),
-        Scene.large(Workload.burst())
-            .with(Coordinators.SHEDDING)
+        CoordinatorScenario.large(CoordinatorWorkload.burst())
+            .with(CoordinatorPieces.SHEDDING)
             .refinement("refines.shedding")
             .clockReadings(0, 10, 100, 500)
             .reachesMark(COMMITTED, "refused: too much work", "refused: overload", ANSWERED_EARLY)
             .reachesMark("waited for a slow shard", "refused: slow shard")
             .search(Search.deep(LOOSE, 1000, 200)),
-        Scene.large(Workload.busyLedger())
-            .with(Coordinators.CROWDED)
+        CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
+            .with(CoordinatorPieces.CROWDED)
             .progress("progress.crowded")
             .clockReadings(0, 10, 100, 500)
             .reachesMark("waited for a slow shard", "refused: overload")
@@ -219,14 +222,14 @@ public final class CoordinatorChecks implements Suite {
 
   private static List<Check> lengthy() {
     return List.of(
-        Scene.small(Workload.conflict())
+        CoordinatorScenario.small(CoordinatorWorkload.conflict())
             .retrying()
             .resolving(0)
             .refinement("lengthy.retry")
             .reachesMark(COMMITTED, DECLINED, "retried")
             .search(Search.exhaustive(TIGHT))
             .lengthy(),
-        Scene.small(Workload.oneTransfer())
+        CoordinatorScenario.small(CoordinatorWorkload.oneTransfer())
             .resolving(0)
             .refinement("lengthy.mishap")
             .reachesMark(COMMITTED, TRY_AGAIN, IN_DOUBT)

@@ -1,9 +1,9 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.shard.model.ShardPieces;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,17 +12,18 @@ public final class ParticipantChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            ExhaustiveChecks.all(),
-            DeepChecks.all(),
+            ShardExhaustiveChecks.all(),
+            ShardRandomChecks.all(),
             SplitChecks.all(),
-            UpkeepChecks.all(),
+            HousekeepingChecks.all(),
             RecoveryChecks.all())
         .flatMap(List::stream)
         .toList();
   }
 
   @Override
-  public List<Counterpart> counterparts() {
-    return List.of(Counterpart.of(Shards.Recipe.class, Participants::standingFor));
+  public List<ModelImplementation> counterparts() {
+    return List.of(
+        ModelImplementation.of(ShardPieces.Recipe.class, ParticipantPieces::standingFor));
   }
 }

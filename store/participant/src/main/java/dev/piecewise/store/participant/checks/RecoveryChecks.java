@@ -13,15 +13,15 @@ import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
-import dev.piecewise.store.contracts.shard.model.Errand;
-import dev.piecewise.store.contracts.shard.model.Shards;
+import dev.piecewise.store.contracts.shard.model.ShardPieces;
+import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.participant.Participant;
-import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.participant.checks.RecoveryEnvironment.Loss;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class RecoveryChecks {
   }
 
   private static Check orphans() {
-    return recovering("orphans", Loss.AFTER_VOTES_ARE_FORGOTTEN, 3, Workloads.PAYMENTS)
+    return recovering("orphans", Loss.AFTER_VOTES_ARE_FORGOTTEN, 3, ShardWorkloads.PAYMENTS)
         .reachesMark("was forced to commit", "was forced to abort", "restored a seal")
         .search(Search.deep(BOUNDS, 300, 600));
   }
@@ -53,9 +53,9 @@ final class RecoveryChecks {
             "after-splits",
             Loss.AFTER_THE_SPLITS,
             2,
-            Workloads.SPLIT_LARGE,
-            Workloads.CUT,
-            Workloads.SECOND_CUT)
+            ShardWorkloads.SPLIT_LARGE,
+            ShardWorkloads.CUT,
+            ShardWorkloads.SECOND_CUT)
         .reachesMark(
             "repeated a split that the table lost",
             "found that the child has its slots",
@@ -65,14 +65,19 @@ final class RecoveryChecks {
   }
 
   private static Check duringASplit() {
-    return recovering("during-a-split", Loss.DURING_A_SPLIT, 2, Workloads.SPLIT_IDS, Workloads.CUT)
+    return recovering(
+            "during-a-split", Loss.DURING_A_SPLIT, 2, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
         .reachesMark("restarted a copy", "finished a split")
         .search(Search.deep(BOUNDS, 2_000, 500));
   }
 
   private static Check lostTopology() {
     return recovering(
-            "lost-topology", Loss.WITH_THE_TOPOLOGY, 2, Workloads.SPLIT_IDS, Workloads.CUT)
+            "lost-topology",
+            Loss.WITH_THE_TOPOLOGY,
+            2,
+            ShardWorkloads.SPLIT_IDS,
+            ShardWorkloads.CUT)
         .reachesMark("repeated a split that the topology lost")
         .search(Search.deep(BOUNDS, 1_500, 600));
   }
@@ -80,7 +85,7 @@ final class RecoveryChecks {
   /** No table goes back, leaders are deposed, and the operator runs the command at any time. */
   private static Check healthy() {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10, 11)));
-    return assemble("healthy", Loss.NEVER, map, Workloads.SPLIT_IDS, Workloads.CUT)
+    return assemble("healthy", Loss.NEVER, map, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
         .invariant("nothing is repaired or decided", RecoveryChecks::nothingIsRepaired)
         .invariant("what is forgotten is sealed everywhere", RecoveryChecks::sealsAreInPlace)
         .reaches("the command ends", view -> world(view).progress().done())
@@ -89,7 +94,7 @@ final class RecoveryChecks {
   }
 
   private static Check recovering(
-      String name, Loss loss, int shards, List<Errand> errands, Integer... cuts) {
+      String name, Loss loss, int shards, List<ShardWorkItem> errands, Integer... cuts) {
     ShardMap map =
         ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(10 * it)).toList());
     return assemble(name, loss, map, errands, cuts)
@@ -100,7 +105,7 @@ final class RecoveryChecks {
   }
 
   private static Check assemble(
-      String name, Loss loss, ShardMap map, List<Errand> errands, Integer... cuts) {
+      String name, Loss loss, ShardMap map, List<ShardWorkItem> errands, Integer... cuts) {
     List<ShardMap.Owner> children =
         IntStream.range(0, cuts.length)
             .mapToObj(it -> new ShardMap.Owner(5 + it, List.of(50 + it), ShardMap.FOUNDING))
@@ -111,11 +116,11 @@ final class RecoveryChecks {
     addresses.add(Reconciliation.RECONCILER.at(RecoveryEnvironment.OPERATORS_NODE));
     shards.forEach(
         it -> it.nodes().forEach(node -> addresses.add(Table.REPLICA.at(node, it.name()))));
-    var opening = new TreeMap<Integer, Contents>();
+    var opening = new TreeMap<Integer, TableContents>();
     map.ranges().forEach(range -> opening.put(range.owner().shard(), openingOf(range.slots())));
     Piece participants =
         shards.stream()
-            .map(shard -> Participants.reconciled(map, shard, Participants.ROOMY))
+            .map(shard -> ParticipantPieces.reconciled(map, shard, ParticipantPieces.ROOMY))
             .reduce(Piece::and)
             .orElseThrow();
     Piece surroundings =
@@ -123,10 +128,13 @@ final class RecoveryChecks {
             .share(
                 () -> new RecoveryEnvironment(map, opening, children, List.of(cuts), loss),
                 addresses)
-            .and(Shards.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
+            .and(ShardPieces.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
     Integer[] nodes = shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new);
     return Check.named("participant.recovery." + name)
-        .of(loss == Loss.NEVER ? Shards.promising(participants, Workloads.OPENING) : participants)
+        .of(
+            loss == Loss.NEVER
+                ? ShardPieces.promising(participants, ShardWorkloads.OPENING)
+                : participants)
         .within(surroundings)
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK).onNodes(nodes))
         .invariant(
@@ -134,10 +142,10 @@ final class RecoveryChecks {
             view -> view.all(Participant.class).stream().allMatch(RecoveryChecks::keepsToTopology));
   }
 
-  private static Contents openingOf(Span slots) {
-    var cells = new TreeMap<>(Workloads.OPENING);
+  private static TableContents openingOf(SlotRange slots) {
+    var cells = new TreeMap<>(ShardWorkloads.OPENING);
     cells.keySet().removeIf(key -> !slots.contains(Slots.of(key)));
-    return Contents.of(Participant.rowsOf(cells));
+    return TableContents.of(Participant.rowsOf(cells));
   }
 
   /** A child has its slots before the topology says so, and they then lie in its parent's range. */
@@ -150,8 +158,9 @@ final class RecoveryChecks {
     RecoveryEnvironment world = world(view);
     return world.isAtRest()
         && world.topology().ranges().stream().allMatch(range -> isServedWhole(range, view))
-        && Books.serving(view) == world.topology().ranges().size()
-        && Stream.of(Stored.Undecided.class, Stored.Cast.class, Stored.Bequest.class)
+        && ShardStates.serving(view) == world.topology().ranges().size()
+        && Stream.of(
+                ShardRow.Prepared.class, ShardRow.VoteRecord.class, ShardRow.FinalSplitChunk.class)
             .allMatch(type -> world.values(type).findAny().isEmpty());
   }
 
@@ -162,14 +171,14 @@ final class RecoveryChecks {
     Participant leader =
         view.at(Shard.at(range.owner().nodes().getFirst(), shard), Participant.class);
     List<Disk.Row> rows = world.rowsOf(shard);
-    var cells = world.valuesOf(shard, Stored.Data.class).map(Stored.Data::cell).toList();
+    var cells = world.valuesOf(shard, ShardRow.Data.class).map(ShardRow.Data::cell).toList();
     return leader.servedSlots().equals(Optional.of(range.slots()))
         && rows.stream()
             .allMatch(row -> Participant.slotOf(row).stream().allMatch(range.slots()::contains))
-        && world.valuesOf(shard, Stored.Census.class).mapToLong(Stored.Census::keys).sum()
-            == cells.stream().filter(cell -> cell.isPresent()).count()
-        && world.valuesOf(shard, Stored.Body.class).count()
-            >= cells.stream().filter(cell -> cell.isOutline()).count();
+        && world.valuesOf(shard, ShardRow.KeyCount.class).mapToLong(ShardRow.KeyCount::keys).sum()
+            == cells.stream().filter(versionedValue -> versionedValue.isPresent()).count()
+        && world.valuesOf(shard, ShardRow.LargeValue.class).count()
+            >= cells.stream().filter(versionedValue -> versionedValue.isOutline()).count();
   }
 
   private static boolean nothingIsRepaired(View view) {
@@ -181,7 +190,7 @@ final class RecoveryChecks {
   private static boolean sealsAreInPlace(View view) {
     RecoveryEnvironment world = world(view);
     return world.topology().owners().stream()
-        .map(owner -> world.valuesOf(owner.shard(), Stored.Watermarks.class))
+        .map(owner -> world.valuesOf(owner.shard(), ShardRow.Watermarks.class))
         .allMatch(marks -> marks.mapToLong(it -> it.sealedBelow()).sum() >= world.forgottenBelow());
   }
 

@@ -11,10 +11,10 @@ import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.Contents;
+import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Reconciler;
-import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   private final List<ShardMap.Owner> children;
   private final Loss loss;
   private final SortedMap<Integer, TableModel> tables = new TreeMap<>();
-  private final SortedMap<Integer, List<Contents>> histories = new TreeMap<>();
+  private final SortedMap<Integer, List<TableContents>> histories = new TreeMap<>();
   private final List<Integer> plannedSplits;
 
   /** The shards whose hosts have a topology that their participants have not been sent. */
@@ -62,7 +62,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   private final SortedSet<Integer> erased = new TreeSet<>();
 
   /** What is left of each table that has lost writes, until it is restarted from that. */
-  private final SortedMap<Integer, Contents> surviving = new TreeMap<>();
+  private final SortedMap<Integer, TableContents> surviving = new TreeMap<>();
 
   private ShardMap topology;
   private long epoch;
@@ -78,7 +78,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   RecoveryEnvironment(
       ShardMap founding,
-      Map<Integer, Contents> opening,
+      Map<Integer, TableContents> opening,
       List<ShardMap.Owner> children,
       List<Integer> cuts,
       Loss loss) {
@@ -88,9 +88,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     topology = founding;
     plannedSplits = new ArrayList<>(cuts);
     for (var shard : Stream.concat(founding.owners().stream(), children.stream()).toList()) {
-      Contents contents = opening.getOrDefault(shard.shard(), Contents.EMPTY);
-      tables.put(shard.shard(), new TableModel(shard.name(), shard.nodes(), contents));
-      histories.put(shard.shard(), new ArrayList<>(List.of(Contents.EMPTY)));
+      TableContents tableContents = opening.getOrDefault(shard.shard(), TableContents.EMPTY);
+      tables.put(shard.shard(), new TableModel(shard.name(), shard.nodes(), tableContents));
+      histories.put(shard.shard(), new ArrayList<>(List.of(TableContents.EMPTY)));
     }
   }
 
@@ -124,7 +124,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   }
 
   long forgottenBelow() {
-    return values(Stored.Watermarks.class).mapToLong(it -> it.forgottenBelow()).max().orElse(0);
+    return values(ShardRow.Watermarks.class).mapToLong(it -> it.forgottenBelow()).max().orElse(0);
   }
 
   @Override
@@ -132,7 +132,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     switch (message) {
       case Table.Request request -> {
         int shard = Integer.parseInt(context.self().name());
-        Contents now = tables.get(shard).committed();
+        TableContents now = tables.get(shard).committed();
         if (!lost && loss != Loss.NEVER && !histories.get(shard).getLast().equals(now)) {
           histories.get(shard).add(now);
         }
@@ -145,7 +145,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
         uninformed.addAll(tables.keySet());
         split = null;
       }
-      case Resharding.SplitOff off when split != null && split.epoch() == off.epoch() ->
+      case Resharding.SplitCancelled off when split != null && split.epoch() == off.epoch() ->
           split = null;
       default -> {}
     }
@@ -194,14 +194,14 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       actions.will("poll the reconciler", this::poll);
     } else if (loss == Loss.NEVER) {
       actions.may("run recover", _ -> reconciling = true);
-    } else if (lost && values(Stored.Undecided.class).anyMatch(this::isForgotten)) {
+    } else if (lost && values(ShardRow.Prepared.class).anyMatch(this::isForgotten)) {
       // A message from before the loss may let a shard forget more after the command has ended.
       actions.will("run recover again", _ -> reconciling = true);
     }
   }
 
-  private boolean isForgotten(Stored.Undecided undecided) {
-    return undecided.attempt().stamp() < forgottenBelow();
+  private boolean isForgotten(ShardRow.Prepared prepared) {
+    return prepared.attempt().stamp() < forgottenBelow();
   }
 
   private boolean mayLoseData() {
@@ -214,8 +214,8 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   }
 
   private long parcelsTakenBy(ShardMap.Owner child) {
-    return valuesOf(child.shard(), Stored.Inheritance.class)
-        .mapToLong(inheritance -> inheritance.taken().parcel())
+    return valuesOf(child.shard(), ShardRow.LastReceivedChunk.class)
+        .mapToLong(lastReceivedChunk -> lastReceivedChunk.taken().parcel())
         .sum();
   }
 
@@ -232,7 +232,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
             erased.add(shard);
           }
           if (gone || step.chooseBoolean()) {
-            List<Contents> history = histories.get(shard);
+            List<TableContents> history = histories.get(shard);
             surviving.put(shard, history.get(gone ? 0 : step.choose(history.size())));
           }
         });
@@ -249,7 +249,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     restarted.remove(shard);
     for (int node : tables.get(shard).nodes()) {
       step.at(Table.REPLICA.at(node, tables.get(shard).name()))
-          .send(Resharding.at(node, shard), new Resharding.Chart(topology));
+          .send(Resharding.at(node, shard), new Resharding.ShardMapUpdate(topology));
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.piecewise.store.placement.checks;
 
-import static dev.piecewise.store.placement.checks.Sites.SMALL;
+import static dev.piecewise.store.placement.checks.PlacementScenario.SMALL;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -8,16 +8,16 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.machine.Crash;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Change.Drain;
-import dev.piecewise.store.contracts.placement.Change.Join;
-import dev.piecewise.store.contracts.placement.Change.Move;
-import dev.piecewise.store.contracts.placement.Change.Split;
-import dev.piecewise.store.contracts.placement.Change.Undrain;
-import dev.piecewise.store.contracts.placement.Change.Unpin;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.TopologyChange.Drain;
+import dev.piecewise.store.contracts.placement.TopologyChange.Join;
+import dev.piecewise.store.contracts.placement.TopologyChange.Move;
+import dev.piecewise.store.contracts.placement.TopologyChange.Split;
+import dev.piecewise.store.contracts.placement.TopologyChange.Undrain;
+import dev.piecewise.store.contracts.placement.TopologyChange.Unpin;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
-import dev.piecewise.store.contracts.placement.model.Placements;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.placement.PlacementSettings;
 import java.util.List;
 import java.util.Optional;
@@ -31,11 +31,11 @@ public final class PlacementChecks implements Suite {
       Bounds.standard().crashes(4).damagedDisks(3).duplicates(40).mishaps(6).inFlight(40);
 
   /** A group of two cannot outlive a member, so repairs need groups of three. */
-  static final Sites LARGE =
-      Sites.of(5, List.of(0, 1, 2), List.of(List.of(0, 1, 2), List.of(1, 2, 3)));
+  static final PlacementScenario LARGE =
+      PlacementScenario.of(5, List.of(0, 1, 2), List.of(List.of(0, 1, 2), List.of(1, 2, 3)));
 
   /** Splits of a parent and its child, a repeat, a move, and some that cannot be done. */
-  private static final List<Change> RESHARDING =
+  private static final List<TopologyChange> RESHARDING =
       List.of(
           new Split(0, Optional.empty()),
           new Move(0, List.of(2, 0)),
@@ -47,14 +47,14 @@ public final class PlacementChecks implements Suite {
           new Unpin(0));
 
   /** A node loses a replica and gets it back, which is when a late chart is dangerous. */
-  private static final List<Change> TO_AND_FRO =
+  private static final List<TopologyChange> TO_AND_FRO =
       List.of(
           new Move(0, List.of(2, 1)),
           new Move(0, List.of(0, 1)),
           new Move(0, List.of(2, 0)),
           new Move(0, List.of(1, 2)));
 
-  private static final List<Change> UPKEEP =
+  private static final List<TopologyChange> UPKEEP =
       List.of(
           new Drain(1),
           new Drain(2),
@@ -62,8 +62,8 @@ public final class PlacementChecks implements Suite {
           new Split(1, Optional.empty()),
           new Move(0, List.of(1, 0, 4)),
           new Undrain(1),
-          new Join(Sites.addressesOf(2), true),
-          new Move(Group.DIRECTORY, List.of(4, 1, 0)));
+          new Join(PlacementScenario.addressesOf(2), true),
+          new Move(ReplicaGroup.DIRECTORY, List.of(4, 1, 0)));
 
   @Override
   public List<Check> checks() {
@@ -78,26 +78,29 @@ public final class PlacementChecks implements Suite {
         resharding(),
         toAndFro(),
         upkeep(),
-        progress("placement.progress", Sites.RESTLESS).reachesMark("repair begun"),
+        progress("placement.progress", PlacementScenario.RESTLESS).reachesMark("repair begun"),
         // A needless repair would shake loose a task that is stuck.
-        progress("placement.unaided-progress", Sites.CALM));
+        progress("placement.unaided-progress", PlacementScenario.CALM));
   }
 
   private static Check resharding() {
-    return refinement("placement.refines-model.resharding", SMALL, Sites.CALM, RESHARDING, 2)
+    return refinement(
+            "placement.refines-model.resharding", SMALL, PlacementScenario.CALM, RESHARDING, 2)
         .reaches("eight answers", view -> view.only(AnyOperator.class).outcomes().size() == 8)
         .reachesMark("shard split", "shard moved", "request held up", "replica erased")
         .search(Search.deep(STORM, 100, 2_500));
   }
 
   private static Check toAndFro() {
-    return refinement("placement.refines-model.to-and-fro", SMALL, Sites.CALM, TO_AND_FRO, 1)
+    return refinement(
+            "placement.refines-model.to-and-fro", SMALL, PlacementScenario.CALM, TO_AND_FRO, 1)
         .reachesMark("replica wanted again while leaving")
         .search(Search.deep(STORM, 400, 1_500));
   }
 
   private static Check upkeep() {
-    return refinement("placement.refines-model.upkeep", LARGE, Sites.RESTLESS, UPKEEP, 2)
+    return refinement(
+            "placement.refines-model.upkeep", LARGE, PlacementScenario.RESTLESS, UPKEEP, 2)
         .reachesMark("repair begun", "drain move begun", "balancing move begun")
         .reachesMark("move aimed anew", "split rolled back", "directory moved")
         .search(Search.deep(STORM, 100, 2_500));
@@ -106,7 +109,7 @@ public final class PlacementChecks implements Suite {
   private static Check progress(String name, PlacementSettings.Patience patience) {
     return Check.named(name)
         .of(LARGE.onModels(patience, 3))
-        .within(Placements.anyOperator(LARGE.nodes(), UPKEEP.subList(2, 6), 2))
+        .within(PlacementPieces.anyOperator(LARGE.nodes(), UPKEEP.subList(2, 6), 2))
         .faults(FAULTS)
         .patience(30_000)
         .finishes("every change ends, and each node runs just its replicas", LARGE::isSettled)
@@ -116,14 +119,14 @@ public final class PlacementChecks implements Suite {
 
   private static Check refinement(
       String name,
-      Sites sites,
+      PlacementScenario placementScenario,
       PlacementSettings.Patience patience,
-      List<Change> changes,
+      List<TopologyChange> changes,
       int window) {
     return Check.named(name)
-        .of(sites.onModels(patience, 3))
-        .refines(Placements.model(sites.founding(), sites.replicas()))
-        .within(Placements.anyOperator(sites.nodes(), changes, window))
+        .of(placementScenario.onModels(patience, 3))
+        .refines(PlacementPieces.model(placementScenario.founding(), placementScenario.replicas()))
+        .within(PlacementPieces.anyOperator(placementScenario.nodes(), changes, window))
         .faults(FAULTS);
   }
 }

@@ -10,15 +10,15 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
-import dev.piecewise.store.contracts.placement.model.Placements;
-import dev.piecewise.store.contracts.placement.model.TrueCharts;
-import dev.piecewise.store.placement.Directory;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings.Patience;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,12 +41,13 @@ final class PolicyChecks {
    */
   static final List<Integer> DIRECTORY = List.of(0, 1);
 
-  private static final Sites UNEVEN =
-      Sites.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0))).growingTo(2);
+  private static final PlacementScenario UNEVEN =
+      PlacementScenario.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(2, 3), List.of(2, 0)))
+          .growingTo(2);
 
   /** Too few nodes for whole groups, until one more joins that holds shards. */
-  private static final Sites SHORT =
-      Sites.of(2, DIRECTORY, List.of(List.of(0, 1), List.of(1, 0))).growingTo(3);
+  private static final PlacementScenario SHORT =
+      PlacementScenario.of(2, DIRECTORY, List.of(List.of(0, 1), List.of(1, 0))).growingTo(3);
 
   /** As many as the shards' models have children for. */
   private static final int SPLITS = 3;
@@ -56,26 +57,32 @@ final class PolicyChecks {
   static List<Check> all() {
     return List.of(
         anything("in-turn", UNEVEN, 1)
-            .finishes("a shard is pinned as it was last told", Layouts::keepsPins)
+            .finishes("a shard is pinned as it was last told", TopologyGoals::keepsPins)
             .reachesMark("balancing move begun", "drain move begun"),
         anything("at-once", UNEVEN, 3).reachesMark("request held up", "drain move begun"),
         anything("short-of-nodes", SHORT, 2),
         prompt(),
         repairs(),
         repairsPastStuckOnes(),
-        SplitterCheck.check());
+        AutoSplitterCheck.check());
   }
 
-  private static Check anything(String name, Sites sites, int window) {
+  private static Check anything(String name, PlacementScenario placementScenario, int window) {
     return Check.named("placement.anything." + name)
-        .of(Sites.showingOnly(Placement.DESK, sites.withModels(TRUSTING, SPLITS, DIRECTORY)))
-        .refines(Placements.modelWithoutExcuses(sites.founding(), sites.replicas()))
-        .within(Placements.choosingOperator(founders(sites), menus(sites), window))
+        .of(
+            PlacementScenario.showingOnly(
+                Placement.DESK, placementScenario.withModels(TRUSTING, SPLITS, DIRECTORY)))
+        .refines(
+            PlacementPieces.modelWithoutExcuses(
+                placementScenario.founding(), placementScenario.replicas()))
+        .within(
+            PlacementPieces.choosingOperator(
+                founders(placementScenario), menus(placementScenario), window))
         .faults(FAULTS)
         .patience(30_000)
         .finishes(
             "every change ends, drained nodes are empty, and the rest are even",
-            view -> sites.isSettled(view) && Layouts.isTidy(view))
+            view -> placementScenario.isSettled(view) && TopologyGoals.isTidy(view))
         .reachesMark("shard split", "shard moved")
         .search(Search.deep(STORM.crashes(2), 40, 1_200));
   }
@@ -84,7 +91,7 @@ final class PolicyChecks {
   private static Check prompt() {
     return Check.named("placement.prompt")
         .of(UNEVEN.withModels(TRUSTING, SPLITS, DIRECTORY))
-        .within(Placements.choosingOperator(founders(UNEVEN), menus(UNEVEN), 1))
+        .within(PlacementPieces.choosingOperator(founders(UNEVEN), menus(UNEVEN), 1))
         .faults(Faults.reordering())
         .promptly(5_000, PolicyChecks::isReady)
         .finishes("every change ends", view -> view.only(AnyOperator.class).unanswered() == 0)
@@ -95,21 +102,21 @@ final class PolicyChecks {
 
   private static boolean isReady(View view) {
     return view.inFlight() == 0
-        && view.all(Directory.class).stream().anyMatch(Directory::isServing)
+        && view.all(PlacementDirectory.class).stream().anyMatch(PlacementDirectory::isServing)
         && UNEVEN.isSettled(view);
   }
 
   private static Check repairs() {
     return Check.named("placement.repairs")
-        .of(LARGE.onModels(Sites.RESTLESS, SPLITS))
+        .of(LARGE.onModels(PlacementScenario.RESTLESS, SPLITS))
         .within(
-            Placements.choosingOperator(
+            PlacementPieces.choosingOperator(
                 List.of(0),
                 List.of(
-                    List.of(new Change.Split(1, Optional.empty())),
+                    List.of(new TopologyChange.Split(1, Optional.empty())),
                     List.of(
-                        new Change.Move(0, List.of(4, 3, 0)),
-                        new Change.Move(Group.DIRECTORY, List.of(4, 3, 0)))),
+                        new TopologyChange.Move(0, List.of(4, 3, 0)),
+                        new TopologyChange.Move(ReplicaGroup.DIRECTORY, List.of(4, 3, 0)))),
                 2))
         .faults(Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(1, 2, 3, 4))
         .patience(30_000)
@@ -125,11 +132,12 @@ final class PolicyChecks {
    */
   private static Check repairsPastStuckOnes() {
     List<Integer> directory = List.of(0, 1, 2);
-    Sites sites = Sites.of(4, directory, Collections.nCopies(3, List.of(3, 1, 2)));
+    PlacementScenario placementScenario =
+        PlacementScenario.of(4, directory, Collections.nCopies(3, List.of(3, 1, 2)));
     var patience = new Patience(2, 3, Optional.empty());
     return Check.named("placement.repairs.past-stuck-ones")
-        .of(sites.withModels(patience, 0, directory, Set.of(0, 1)))
-        .within(Placements.anyOperator(List.of(0), List.of(), 0))
+        .of(placementScenario.withModels(patience, 0, directory, Set.of(0, 1)))
+        .within(PlacementPieces.anyOperator(List.of(0), List.of(), 0))
         .faults(Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(3))
         .patience(3_000)
         .finishes(
@@ -140,35 +148,38 @@ final class PolicyChecks {
   }
 
   private static boolean hasLeft(int node, int shard, View view) {
-    Chart chart = view.only(TrueCharts.class).latest();
-    return chart.group(shard).filter(group -> !group.hosts().contains(node)).isPresent();
+    Topology topology = view.only(TopologyAgreementMonitor.class).latest();
+    return topology
+        .group(shard)
+        .filter(replicaGroup -> !replicaGroup.hosts().contains(node))
+        .isPresent();
   }
 
-  private static List<Integer> founders(Sites sites) {
-    return sites.founding().members().stream().map(Member::id).toList();
+  private static List<Integer> founders(PlacementScenario placementScenario) {
+    return placementScenario.founding().members().stream().map(ClusterMember::id).toList();
   }
 
   /** Every kind of change, about every shard and node, and some that do not exist. */
-  private static List<List<Change>> menus(Sites sites) {
-    int founders = founders(sites).size();
-    var splits = new ArrayList<Change>();
-    var moves = new ArrayList<Change>();
-    var roles = new ArrayList<Change>();
-    for (int shard = Group.DIRECTORY; shard <= 3; shard++) {
-      splits.add(new Change.Split(shard, Optional.empty()));
-      splits.add(new Change.Split(shard, Optional.of(4096)));
+  private static List<List<TopologyChange>> menus(PlacementScenario placementScenario) {
+    int founders = founders(placementScenario).size();
+    var splits = new ArrayList<TopologyChange>();
+    var moves = new ArrayList<TopologyChange>();
+    var roles = new ArrayList<TopologyChange>();
+    for (int shard = ReplicaGroup.DIRECTORY; shard <= 3; shard++) {
+      splits.add(new TopologyChange.Split(shard, Optional.empty()));
+      splits.add(new TopologyChange.Split(shard, Optional.of(4096)));
       for (int node = 0; shard >= 0 && node <= founders; node++) {
-        moves.add(new Change.Move(shard, List.of(node, (node + 3) % founders)));
+        moves.add(new TopologyChange.Move(shard, List.of(node, (node + 3) % founders)));
       }
-      moves.add(new Change.Move(shard, IntStream.rangeClosed(0, shard).boxed().toList()));
-      roles.add(new Change.Unpin(shard));
+      moves.add(new TopologyChange.Move(shard, IntStream.rangeClosed(0, shard).boxed().toList()));
+      roles.add(new TopologyChange.Unpin(shard));
     }
     for (int node = DIRECTORY.size(); node <= founders; node++) {
-      roles.add(new Change.Drain(node));
-      roles.add(new Change.Undrain(node));
-      roles.add(new Change.Join(Sites.addressesOf(founders), true));
+      roles.add(new TopologyChange.Drain(node));
+      roles.add(new TopologyChange.Undrain(node));
+      roles.add(new TopologyChange.Join(PlacementScenario.addressesOf(founders), true));
     }
-    roles.add(new Change.Join(Sites.addressesOf(founders), false));
+    roles.add(new TopologyChange.Join(PlacementScenario.addressesOf(founders), false));
     return List.of(roles, roles, moves, roles, splits, moves, roles, splits, roles, moves, splits);
   }
 }

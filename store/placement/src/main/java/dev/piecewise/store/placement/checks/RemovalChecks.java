@@ -8,32 +8,32 @@ import static dev.piecewise.store.placement.checks.PolicyChecks.TRUSTING;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Change.DeclareLost;
-import dev.piecewise.store.contracts.placement.Change.Drain;
-import dev.piecewise.store.contracts.placement.Change.Join;
-import dev.piecewise.store.contracts.placement.Change.Move;
-import dev.piecewise.store.contracts.placement.Change.Remove;
-import dev.piecewise.store.contracts.placement.Change.Split;
-import dev.piecewise.store.contracts.placement.Change.Undrain;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member;
-import dev.piecewise.store.contracts.placement.Outcome;
-import dev.piecewise.store.contracts.placement.Outcome.Reason;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome.Reason;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.TopologyChange.DeclareLost;
+import dev.piecewise.store.contracts.placement.TopologyChange.Drain;
+import dev.piecewise.store.contracts.placement.TopologyChange.Join;
+import dev.piecewise.store.contracts.placement.TopologyChange.Move;
+import dev.piecewise.store.contracts.placement.TopologyChange.Remove;
+import dev.piecewise.store.contracts.placement.TopologyChange.Split;
+import dev.piecewise.store.contracts.placement.TopologyChange.Undrain;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
-import dev.piecewise.store.contracts.placement.model.Placements;
-import dev.piecewise.store.contracts.placement.model.TrueCharts;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
 import java.util.List;
 import java.util.Optional;
 
 /** Nodes leave the cluster for good: after a drain, or declared lost while groups list them. */
 final class RemovalChecks {
-  private static final Sites FOUR =
-      Sites.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(3, 0))).growingTo(2);
+  private static final PlacementScenario FOUR =
+      PlacementScenario.of(4, DIRECTORY, List.of(List.of(2, 3), List.of(3, 0))).growingTo(2);
 
   /** Node 3 may be removed before, during or after its drain, and is then asked for again. */
-  private static final List<List<Change>> RETIREMENT =
+  private static final List<List<TopologyChange>> RETIREMENT =
       List.of(
           List.of(new Drain(3), new Drain(3), new Remove(3)),
           List.of(new Remove(3), new Undrain(3), new Move(0, List.of(3, 1)), new Remove(9)),
@@ -41,7 +41,7 @@ final class RemovalChecks {
           List.of(new Remove(3), new Drain(2)),
           List.of(new Remove(3)),
           List.of(new Undrain(3), new Move(1, List.of(3, 1)), new Remove(2)),
-          List.of(new Join(Sites.addressesOf(3), true)),
+          List.of(new Join(PlacementScenario.addressesOf(3), true)),
           List.of(new Split(0, Optional.empty())));
 
   private RemovalChecks() {}
@@ -52,17 +52,17 @@ final class RemovalChecks {
 
   private static Check afterADrain() {
     return Check.named("placement.removal.after-a-drain")
-        .of(Sites.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
-        .refines(Placements.modelWithoutExcuses(FOUR.founding(), FOUR.replicas()))
-        .within(Placements.choosingOperator(List.of(0, 1, 2), RETIREMENT, 2))
+        .of(PlacementScenario.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
+        .refines(PlacementPieces.modelWithoutExcuses(FOUR.founding(), FOUR.replicas()))
+        .within(PlacementPieces.choosingOperator(List.of(0, 1, 2), RETIREMENT, 2))
         .faults(FAULTS)
         .patience(30_000)
         .finishes(
             "every change ends, and only holders have replicas",
-            view -> FOUR.isSettled(view) && Layouts.isTidy(view))
+            view -> FOUR.isSettled(view) && TopologyGoals.isTidy(view))
         .reaches("a removal comes too early", view -> said(refusal(Reason.NOT_DRAINED), view))
         .reaches("a removed node is asked for", view -> said(refusal(Reason.NODE_REMOVED), view))
-        .reaches("a new node has its address", view -> said(new Outcome.Joined(4), view))
+        .reaches("a new node has its address", view -> said(new ChangeOutcome.Joined(4), view))
         .search(Search.deep(STORM.crashes(2), 40, 1_200));
   }
 
@@ -71,18 +71,26 @@ final class RemovalChecks {
    * third node joins only later.
    */
   private static Check afterALoss() {
-    Chart whole = Sites.of(4, DIRECTORY, List.of(List.of(2, 3, 0), List.of(1, 2, 0))).founding();
-    List<Member> lost = List.of(removed(whole, 2), removed(whole, 3));
-    var sites = new Sites(whole.with(new Chart(whole.epoch(), lost, List.of())), 3, 1);
+    Topology whole =
+        PlacementScenario.of(4, DIRECTORY, List.of(List.of(2, 3, 0), List.of(1, 2, 0))).founding();
+    List<ClusterMember> lost = List.of(removed(whole, 2), removed(whole, 3));
+    var placementScenario =
+        new PlacementScenario(whole.with(new Topology(whole.epoch(), lost, List.of())), 3, 1);
     return Check.named("placement.removal.after-a-loss")
-        .of(Sites.showingOnly(Placement.DESK, sites.withModels(TRUSTING, 1, DIRECTORY)))
-        .within(Placements.anyOperator(DIRECTORY, List.of(new Join(Sites.addressesOf(4), true)), 1))
+        .of(
+            PlacementScenario.showingOnly(
+                Placement.DESK, placementScenario.withModels(TRUSTING, 1, DIRECTORY)))
+        .within(
+            PlacementPieces.anyOperator(
+                DIRECTORY, List.of(new Join(PlacementScenario.addressesOf(4), true)), 1))
         .faults(FAULTS)
         .patience(30_000)
         .finishes(
             "every group has as many members as there are nodes, and no removed one",
-            view -> view.only(AnyOperator.class).changes().isEmpty() || isRepaired(sites, view))
-        .reaches("all are repaired", view -> isRepaired(sites, view))
+            view ->
+                view.only(AnyOperator.class).changes().isEmpty()
+                    || isRepaired(placementScenario, view))
+        .reaches("all are repaired", view -> isRepaired(placementScenario, view))
         .search(Search.deep(STORM.crashes(2), 20, 800));
   }
 
@@ -92,30 +100,32 @@ final class RemovalChecks {
    */
   private static Check whileItReports() {
     return Check.named("placement.removal.while-it-reports")
-        .of(Sites.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
-        .within(Placements.anyOperator(DIRECTORY, List.of(new DeclareLost(List.of(3), false)), 1))
+        .of(PlacementScenario.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
+        .within(
+            PlacementPieces.anyOperator(DIRECTORY, List.of(new DeclareLost(List.of(3), false)), 1))
         .invariant(
             "a node that the directory hears is not declared lost",
-            view -> !view.only(TrueCharts.class).latest().isRemoved(3))
+            view -> !view.only(TopologyAgreementMonitor.class).latest().isRemoved(3))
         .reachesMark("request held up")
         .search(Search.deep(STORM.crashes(0), 20, 400));
   }
 
-  private static boolean isRepaired(Sites sites, View view) {
-    return sites.isSettled(view)
-        && view.only(TrueCharts.class).latest().groups().stream()
-            .allMatch(group -> group.members().containsAll(List.of(0, 1, 4)));
+  private static boolean isRepaired(PlacementScenario placementScenario, View view) {
+    return placementScenario.isSettled(view)
+        && view.only(TopologyAgreementMonitor.class).latest().groups().stream()
+            .allMatch(replicaGroup -> replicaGroup.members().containsAll(List.of(0, 1, 4)));
   }
 
-  private static Member removed(Chart chart, int node) {
-    return new Member(node, chart.epoch(), Sites.addressesOf(node), Member.Role.REMOVED);
+  private static ClusterMember removed(Topology topology, int node) {
+    return new ClusterMember(
+        node, topology.epoch(), PlacementScenario.addressesOf(node), ClusterMember.Role.REMOVED);
   }
 
-  private static Outcome refusal(Reason reason) {
-    return new Outcome.Refused(reason, 3);
+  private static ChangeOutcome refusal(Reason reason) {
+    return new ChangeOutcome.Refused(reason, 3);
   }
 
-  private static boolean said(Outcome outcome, View view) {
-    return view.only(AnyOperator.class).outcomes().contains(outcome);
+  private static boolean said(ChangeOutcome changeOutcome, View view) {
+    return view.only(AnyOperator.class).outcomes().contains(changeOutcome);
   }
 }

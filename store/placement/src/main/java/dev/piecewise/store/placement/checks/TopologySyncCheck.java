@@ -8,11 +8,11 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.model.Placements;
-import dev.piecewise.store.placement.Host;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +23,8 @@ import java.util.TreeMap;
  */
 final class TopologySyncCheck {
   private static final int RESTARTED = 2;
-  private static final Sites SITES = Sites.of(4, List.of(0, 2), List.of(List.of(0, 1)));
+  private static final PlacementScenario SITES =
+      PlacementScenario.of(4, List.of(0, 2), List.of(List.of(0, 1)));
 
   private TopologySyncCheck() {}
 
@@ -33,8 +34,8 @@ final class TopologySyncCheck {
 
     @Override
     public void observe(Event event) {
-      if (event instanceof Event.Sent(Ref<?> to, Chart chart, _) && to.node() != RESTARTED) {
-        shown.put(to.node(), chart.epoch());
+      if (event instanceof Event.Sent(Ref<?> to, Topology topology, _) && to.node() != RESTARTED) {
+        shown.put(to.node(), topology.epoch());
       } else if (event instanceof Event.Crashed) {
         atTheRestart = new TreeMap<>(shown);
       }
@@ -42,10 +43,17 @@ final class TopologySyncCheck {
   }
 
   static Check check() {
-    List<Change> changes = List.of(new Change.Drain(3), new Change.Undrain(3), new Change.Drain(3));
+    List<TopologyChange> changes =
+        List.of(
+            new TopologyChange.Drain(3),
+            new TopologyChange.Undrain(3),
+            new TopologyChange.Drain(3));
     return Check.named("placement.topology-sync")
-        .of(SITES.withModels(Sites.CALM, 0, List.of(0)).watchedBy("epochs", Epochs::new))
-        .within(Placements.anyOperator(List.of(0), changes, 1))
+        .of(
+            SITES
+                .withModels(PlacementScenario.CALM, 0, List.of(0))
+                .watchedBy("epochs", Epochs::new))
+        .within(PlacementPieces.anyOperator(List.of(0), changes, 1))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK).onNodes(RESTARTED))
         .invariant("a topology sync overlooks one node at most", view -> overlooked(view) <= 1)
         .reaches("it overlooks one", view -> overlooked(view) == 1)
@@ -53,11 +61,11 @@ final class TopologySyncCheck {
   }
 
   private static long overlooked(View view) {
-    Host host = view.at(Post.HOST.at(RESTARTED), Host.class);
-    if (host == null || !host.status().informed()) {
+    NodeAgent nodeAgent = view.at(DirectoryProtocol.HOST.at(RESTARTED), NodeAgent.class);
+    if (nodeAgent == null || !nodeAgent.status().informed()) {
       return 0;
     }
-    long epoch = host.status().chart().epoch();
+    long epoch = nodeAgent.status().chart().epoch();
     return view.only(Epochs.class).atTheRestart.values().stream().filter(it -> it > epoch).count();
   }
 }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.proof.conform;
 
 import dev.piecewise.checker.conform.Boundary;
-import dev.piecewise.checker.conform.Entry;
 import dev.piecewise.checker.conform.Guide;
-import dev.piecewise.checker.conform.Move;
-import dev.piecewise.checker.conform.Steering;
-import dev.piecewise.machine.Shelf;
+import dev.piecewise.checker.conform.ModelAction;
+import dev.piecewise.checker.conform.ModelControl;
+import dev.piecewise.checker.conform.RecordedStep;
+import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.LogModel;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ final class LogGuide implements Guide<LogModel> {
   static final Boundary BOUNDARY =
       new Boundary(Log.REPLICA, List.of(Log.REPLICA, Log.CLIENT, Log.OWNER));
 
-  private static final Move DEPOSE = Move.of("depose the leader");
+  private static final ModelAction DEPOSE = ModelAction.of("depose the leader");
 
   private enum Reign {
     PROVEN,
@@ -31,33 +31,33 @@ final class LogGuide implements Guide<LogModel> {
   }
 
   /** An announcement, and what its reign has done so far. */
-  private record Unproven(Entry lead, Reign reign) {}
+  private record Unproven(RecordedStep lead, Reign reign) {}
 
-  private final Shelf<Long, Object> committed;
+  private final SpillableMap<Long, Object> committed;
   private final long startingLength;
   private final Map<Integer, Unproven> unproven = new HashMap<>();
-  private final Map<Entry, Reign> foreseen = new HashMap<>();
+  private final Map<RecordedStep, Reign> foreseen = new HashMap<>();
 
   /** The commands up to the starting length are older than the recording, and not on the shelf. */
-  LogGuide(Shelf<Long, Object> committed, long startingLength) {
+  LogGuide(SpillableMap<Long, Object> committed, long startingLength) {
     this.committed = committed;
     this.startingLength = startingLength;
   }
 
   @Override
-  public void foresee(Entry entry) {
-    if (entry.message() instanceof Log.Lead) {
-      settle(entry.node(), null);
-      unproven.put(entry.node(), new Unproven(entry, Reign.IDLE));
+  public void foresee(RecordedStep recordedStep) {
+    if (recordedStep.message() instanceof Log.BecameLeader) {
+      settle(recordedStep.node(), null);
+      unproven.put(recordedStep.node(), new Unproven(recordedStep, Reign.IDLE));
     } else if (!unproven.isEmpty()) {
-      switch (entry.message()) {
-        case Log.Apply _, Log.Confirmed _, Log.MembersChanged _ ->
-            settle(entry.node(), Reign.PROVEN);
+      switch (recordedStep.message()) {
+        case Log.Apply _, Log.LeadershipConfirmed _, Log.MembersChanged _ ->
+            settle(recordedStep.node(), Reign.PROVEN);
         case Log.Propose _, Log.ChangeMembers _ ->
             unproven.computeIfPresent(
-                entry.node(), (_, it) -> new Unproven(it.lead, Reign.HOPEFUL));
-        case Log.Follow _, Log.Closing _ -> settle(entry.node(), null);
-        case null -> settle(entry.node(), null);
+                recordedStep.node(), (_, it) -> new Unproven(it.lead, Reign.HOPEFUL));
+        case Log.BecameFollower _, Log.Closing _ -> settle(recordedStep.node(), null);
+        case null -> settle(recordedStep.node(), null);
         default -> {}
       }
     }
@@ -77,12 +77,13 @@ final class LogGuide implements Guide<LogModel> {
   }
 
   @Override
-  public boolean isReadyFor(Entry entry) {
-    return !(entry.message() instanceof Log.Lead) || foreseen.containsKey(entry);
+  public boolean isReadyFor(RecordedStep recordedStep) {
+    return !(recordedStep.message() instanceof Log.BecameLeader)
+        || foreseen.containsKey(recordedStep);
   }
 
   @Override
-  public void explain(Entry sent, Steering<LogModel> log) {
+  public void explain(RecordedStep sent, ModelControl<LogModel> log) {
     int node = sent.node();
     String here = " at " + node;
     switch (sent.message()) {
@@ -90,30 +91,33 @@ final class LogGuide implements Guide<LogModel> {
         if (position <= startingLength && committed.get(position) == null) {
           committed.put(position, command);
         }
-        Move apply = Move.of("apply" + here, node);
+        ModelAction apply = ModelAction.of("apply" + here, node);
         if (!log.tryTo(apply)) {
           log.tryTo(DEPOSE);
           log.take(apply);
         }
       }
-      case Log.Lead _ -> lead(node, foreseen.remove(sent), log);
-      case Log.Follow(int hint) ->
-          log.take(Move.of("follow " + (hint == Log.NOBODY ? "nobody" : hint) + here, node, hint));
-      case Log.Confirmed(_, long id) -> log.take(Move.of("confirm " + id + here, node, id));
-      case Log.Fetch(int from, long position) ->
-          log.take(Move.of("fetch " + position + " from " + from + here, node, position));
-      case Log.MembersChanged _ -> log.take(Move.of("change the members" + here, node));
-      case Log.Closing _ -> log.take(Move.of("close" + here, node));
-      case Log.Erased _ -> log.take(Move.of("erase" + here, node));
+      case Log.BecameLeader _ -> lead(node, foreseen.remove(sent), log);
+      case Log.BecameFollower(int hint) ->
+          log.take(
+              ModelAction.of(
+                  "follow " + (hint == Log.NOBODY ? "nobody" : hint) + here, node, hint));
+      case Log.LeadershipConfirmed(_, long id) ->
+          log.take(ModelAction.of("confirm " + id + here, node, id));
+      case Log.FetchSnapshot(int from, long position) ->
+          log.take(ModelAction.of("fetch " + position + " from " + from + here, node, position));
+      case Log.MembersChanged _ -> log.take(ModelAction.of("change the members" + here, node));
+      case Log.Closing _ -> log.take(ModelAction.of("close" + here, node));
+      case Log.Erased _ -> log.take(ModelAction.of("erase" + here, node));
       default -> {}
     }
   }
 
-  private static void lead(int node, Reign reign, Steering<LogModel> log) {
-    Move lost = Move.of("announce a lost reign at " + node, node);
+  private static void lead(int node, Reign reign, ModelControl<LogModel> log) {
+    ModelAction lost = ModelAction.of("announce a lost reign at " + node, node);
     if (reign != Reign.IDLE || !log.tryTo(lost)) {
       log.tryTo(DEPOSE);
-      if (!log.tryTo(Move.of("lead at " + node, node))) {
+      if (!log.tryTo(ModelAction.of("lead at " + node, node))) {
         log.take(lost);
       }
     }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.proof.conform;
 
-import dev.piecewise.checker.conform.Entry;
-import dev.piecewise.checker.conform.Lost;
+import dev.piecewise.checker.conform.RecordedStep;
+import dev.piecewise.checker.conform.ValidationInconclusive;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Shelf;
-import dev.piecewise.machine.Shelves;
-import dev.piecewise.store.contracts.shard.Attempt;
+import dev.piecewise.machine.SpillableMap;
+import dev.piecewise.machine.SpillableMaps;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
@@ -27,36 +27,36 @@ final class OpenQueries {
   /** {@code replicas} has those that have an unanswered copy, once for each. */
   private record Open(long since, Ref<?> client, List<Ref<?>> replicas) {}
 
-  private final LinkedHashMap<Attempt, Open> open = new LinkedHashMap<>();
+  private final LinkedHashMap<AttemptId, Open> open = new LinkedHashMap<>();
 
   /** The replicas whose latest deed was to take a query. */
-  private final Map<Ref<?>, Attempt> justTook = new HashMap<>();
+  private final Map<Ref<?>, AttemptId> justTook = new HashMap<>();
 
   /** The queries of which some copy was taken to be dropped. */
-  private final Shelf<Attempt, Attempt> doubted;
+  private final SpillableMap<AttemptId, AttemptId> doubted;
 
   private long entries;
 
-  OpenQueries(Shelves shelves) {
-    doubted = shelves.create();
+  OpenQueries(SpillableMaps spillableMaps) {
+    doubted = spillableMaps.create();
   }
 
-  boolean has(Attempt query) {
+  boolean has(AttemptId query) {
     return open.containsKey(query);
   }
 
   /** Called when an answer fits no request that the model has. */
-  void requireNotGivenUp(Attempt query) {
+  void requireNotGivenUp(AttemptId query) {
     if (doubted.get(query) != null) {
-      throw new Lost("the guide gave up too early on an answer to " + query);
+      throw new ValidationInconclusive("the guide gave up too early on an answer to " + query);
     }
   }
 
-  void notice(Entry entry, Consumer<Attempt> giveUp) {
+  void notice(RecordedStep recordedStep, Consumer<AttemptId> giveUp) {
     entries++;
-    Ref<?> replica = entry.machine();
-    Attempt latest = justTook.isEmpty() ? null : justTook.remove(replica);
-    switch (entry.message()) {
+    Ref<?> replica = recordedStep.machine();
+    AttemptId latest = justTook.isEmpty() ? null : justTook.remove(replica);
+    switch (recordedStep.message()) {
       case Shard.Read read -> took(read.attempt(), read.client(), replica);
       case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
       case Shard.Scan scan -> took(scan.attempt(), scan.client(), replica);
@@ -66,20 +66,21 @@ final class OpenQueries {
       case Shard.Counted counted -> close(counted.attempt(), replica, false, giveUp);
       case Shard.Leader(_, int node, int leader) when leader != node ->
           close(latest, replica, true, giveUp);
-      case Shard.Overloaded _ when has(latest) && open.get(latest).client().equals(entry.to()) ->
+      case Shard.Overloaded _
+          when has(latest) && open.get(latest).client().equals(recordedStep.to()) ->
           close(latest, replica, true, giveUp);
-      case Table.Lead _, Table.Follow _ -> dropAll(replica, giveUp);
+      case Table.BecameLeader _, Table.BecameFollower _ -> dropAll(replica, giveUp);
       case null -> dropAll(replica, giveUp);
       default -> {}
     }
     while (!open.isEmpty() && open.firstEntry().getValue().since() < entries - MOST_ENTRIES_OPEN) {
-      Attempt old = open.pollFirstEntry().getKey();
+      AttemptId old = open.pollFirstEntry().getKey();
       doubted.put(old, old);
       giveUp.accept(old);
     }
   }
 
-  private void took(Attempt query, Ref<?> client, Ref<?> replica) {
+  private void took(AttemptId query, Ref<?> client, Ref<?> replica) {
     Open before = open.remove(query);
     var replicas = before == null ? new ArrayList<Ref<?>>() : before.replicas();
     replicas.add(replica);
@@ -87,15 +88,15 @@ final class OpenQueries {
     justTook.put(replica, query);
   }
 
-  private void dropAll(Ref<?> replica, Consumer<Attempt> giveUp) {
-    for (Attempt query : List.copyOf(open.keySet())) {
+  private void dropAll(Ref<?> replica, Consumer<AttemptId> giveUp) {
+    for (AttemptId query : List.copyOf(open.keySet())) {
       while (has(query) && open.get(query).replicas().contains(replica)) {
         close(query, replica, true, giveUp);
       }
     }
   }
 
-  private void close(Attempt query, Ref<?> replica, boolean dropped, Consumer<Attempt> giveUp) {
+  private void close(AttemptId query, Ref<?> replica, boolean dropped, Consumer<AttemptId> giveUp) {
     Open copies = open.get(query);
     if (copies == null || !copies.replicas().remove(replica)) {
       return;

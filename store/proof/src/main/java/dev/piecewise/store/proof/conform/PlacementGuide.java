@@ -1,17 +1,17 @@
 package dev.piecewise.store.proof.conform;
 
 import dev.piecewise.checker.conform.Boundary;
-import dev.piecewise.checker.conform.Entry;
 import dev.piecewise.checker.conform.Guide;
-import dev.piecewise.checker.conform.Move;
-import dev.piecewise.checker.conform.Steering;
+import dev.piecewise.checker.conform.ModelAction;
+import dev.piecewise.checker.conform.ModelControl;
+import dev.piecewise.checker.conform.RecordedStep;
 import dev.piecewise.machine.Disk;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.PlacementModel;
-import dev.piecewise.store.placement.Host;
-import dev.piecewise.store.placement.Receipt;
+import dev.piecewise.store.placement.ChangeRecord;
+import dev.piecewise.store.placement.NodeAgent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,14 +26,15 @@ import java.util.Set;
  */
 final class PlacementGuide implements Guide<PlacementModel> {
   static final Boundary BOUNDARY =
-      new Boundary(Host.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT));
+      new Boundary(NodeAgent.INTERFACES.getFirst(), List.of(Placement.DESK, Placement.CLIENT));
 
-  private final Map<Long, Outcome> foreseen = new HashMap<>();
+  private final Map<Long, ChangeOutcome> foreseen = new HashMap<>();
   private boolean ended;
 
   @Override
-  public void foresee(Entry entry) {
-    receiptsIn(entry).forEach(it -> it.outcome().ifPresent(end -> foreseen.put(it.id(), end)));
+  public void foresee(RecordedStep recordedStep) {
+    receiptsIn(recordedStep)
+        .forEach(it -> it.outcome().ifPresent(end -> foreseen.put(it.id(), end)));
   }
 
   @Override
@@ -42,21 +43,23 @@ final class PlacementGuide implements Guide<PlacementModel> {
   }
 
   @Override
-  public boolean isReadyFor(Entry entry) {
+  public boolean isReadyFor(RecordedStep recordedStep) {
     return ended
-        || receiptsIn(entry).stream()
-            .allMatch(it -> !(it.change() instanceof Change.Move) || foreseen.containsKey(it.id()));
+        || receiptsIn(recordedStep).stream()
+            .allMatch(
+                it ->
+                    !(it.change() instanceof TopologyChange.Move) || foreseen.containsKey(it.id()));
   }
 
   @Override
-  public void notice(Entry entry, Steering<PlacementModel> placement) {
-    for (Receipt receipt : receiptsIn(entry)) {
-      long id = receipt.id();
-      if (receipt.outcome().isPresent()) {
+  public void notice(RecordedStep recordedStep, ModelControl<PlacementModel> placement) {
+    for (ChangeRecord changeRecord : receiptsIn(recordedStep)) {
+      long id = changeRecord.id();
+      if (changeRecord.outcome().isPresent()) {
         foreseen.remove(id);
-        decide(id, receipt.outcome().get(), placement);
-      } else if (!(receipt.change() instanceof Change.Move)) {
-        placement.tryTo(Move.of("begin " + id, id));
+        decide(id, changeRecord.outcome().get(), placement);
+      } else if (!(changeRecord.change() instanceof TopologyChange.Move)) {
+        placement.tryTo(ModelAction.of("begin " + id, id));
       } else if (foreseen.containsKey(id)) {
         decide(id, foreseen.get(id), placement);
       }
@@ -64,24 +67,28 @@ final class PlacementGuide implements Guide<PlacementModel> {
   }
 
   @Override
-  public void explain(Entry sent, Steering<PlacementModel> placement) {
-    if (sent.message() instanceof Placement.Answer(long id, Outcome outcome)) {
-      decide(id, outcome, placement);
-      placement.take(Move.of("answer " + id + " to " + sent.to(), id));
+  public void explain(RecordedStep sent, ModelControl<PlacementModel> placement) {
+    if (sent.message() instanceof Placement.Answer(long id, ChangeOutcome changeOutcome)) {
+      decide(id, changeOutcome, placement);
+      placement.take(ModelAction.of("answer " + id + " to " + sent.to(), id));
     }
   }
 
-  private static void decide(long id, Outcome outcome, Steering<PlacementModel> placement) {
-    placement.tryTo(Move.of("begin " + id, id).preferring(Set.of(Optional.of(outcome))));
-    placement.tryTo(Move.of("finish " + id, id).choosing(outcome instanceof Outcome.RolledBack));
+  private static void decide(
+      long id, ChangeOutcome changeOutcome, ModelControl<PlacementModel> placement) {
+    placement.tryTo(
+        ModelAction.of("begin " + id, id).preferring(Set.of(Optional.of(changeOutcome))));
+    placement.tryTo(
+        ModelAction.of("finish " + id, id)
+            .choosing(changeOutcome instanceof ChangeOutcome.RolledBack));
   }
 
-  private static List<Receipt> receiptsIn(Entry entry) {
-    var receipts = new ArrayList<Receipt>();
-    if (entry.message() instanceof Committed committed) {
-      for (Disk.Change change : committed.changes()) {
-        if (change instanceof Disk.Put(_, Receipt receipt)) {
-          receipts.add(receipt);
+  private static List<ChangeRecord> receiptsIn(RecordedStep recordedStep) {
+    var receipts = new ArrayList<ChangeRecord>();
+    if (recordedStep.message() instanceof CommitHint commitHint) {
+      for (Disk.Change change : commitHint.changes()) {
+        if (change instanceof Disk.Put(_, ChangeRecord changeRecord)) {
+          receipts.add(changeRecord);
         }
       }
     }

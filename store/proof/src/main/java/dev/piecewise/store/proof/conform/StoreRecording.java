@@ -1,11 +1,11 @@
 package dev.piecewise.store.proof.conform;
 
-import dev.piecewise.checker.conform.Lost;
-import dev.piecewise.checker.conform.Subject;
+import dev.piecewise.checker.conform.RecordingPartition;
+import dev.piecewise.checker.conform.ValidationInconclusive;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.runtime.record.Gap;
 import dev.piecewise.runtime.record.Recording;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.runtime.record.RecordingGap;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.io.IOException;
@@ -39,7 +39,7 @@ public final class StoreRecording {
   /**
    * @throws IllegalArgumentException if the folders are not the parts of one recording
    */
-  public StoreRecording(List<Path> nodeFolders) throws Gap, IOException {
+  public StoreRecording(List<Path> nodeFolders) throws RecordingGap, IOException {
     recording = new Recording(nodeFolders, codec);
     config = RecordingPlan.configIn(nodeFolders.getFirst());
   }
@@ -49,12 +49,12 @@ public final class StoreRecording {
   }
 
   /** Deals the lineages and placement to so many threads, or fewer: the busiest first. */
-  public List<Subject> subjects(int threads) {
-    var weights = new TreeMap<Integer, Long>(Map.of(Group.DIRECTORY, 1L));
+  public List<RecordingPartition> subjects(int threads) {
+    var weights = new TreeMap<Integer, Long>(Map.of(ReplicaGroup.DIRECTORY, 1L));
     config.tuning().recording().sampleOf(config.shards()).forEach(id -> weights.put(id, 1L));
     recording
         .weights()
-        .forEach((name, it) -> weights.merge(founderOf(Group.idOf(name)), it, Long::sum));
+        .forEach((name, it) -> weights.merge(founderOf(ReplicaGroup.idOf(name)), it, Long::sum));
     var shares = new PriorityQueue<Share>(Comparator.comparingLong(Share::weight));
     for (int founder :
         weights.keySet().stream().sorted(Comparator.comparing(weights::get)).toList().reversed()) {
@@ -66,24 +66,25 @@ public final class StoreRecording {
   }
 
   private int founderOf(int group) {
-    return group == Group.DIRECTORY ? group : group % config.shards();
+    return group == ReplicaGroup.DIRECTORY ? group : group % config.shards();
   }
 
-  private Subject subject(IntPredicate groups) {
+  private RecordingPartition subject(IntPredicate groups) {
     return (storage, sink) -> {
       try {
-        Router router;
+        RecordRouter recordRouter;
         try {
-          var followers = new Followers(config, recording, codec, groups, storage);
-          router = new Router(followers, config.shards(), codec.newEncoder(), sink);
-        } catch (Lost noStart) {
+          var validatorFactory = new ValidatorFactory(config, recording, codec, groups, storage);
+          recordRouter =
+              new RecordRouter(validatorFactory, config.shards(), codec.newEncoder(), sink);
+        } catch (ValidationInconclusive noStart) {
           // If there is a gap, it is the better explanation.
           recording.read(_ -> false, _ -> true);
           throw noStart;
         }
-        recording.read(name -> groups.test(Group.idOf(name)), router::route);
-      } catch (Gap gap) {
-        throw new Lost(gap.getMessage());
+        recording.read(name -> groups.test(ReplicaGroup.idOf(name)), recordRouter::route);
+      } catch (RecordingGap recordingGap) {
+        throw new ValidationInconclusive(recordingGap.getMessage());
       }
     };
   }

@@ -2,31 +2,31 @@ package dev.piecewise.store.proof.conform;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piecewise.checker.conform.Entry;
-import dev.piecewise.checker.conform.Entry.Kind;
-import dev.piecewise.checker.conform.Follower;
-import dev.piecewise.checker.conform.Guided;
-import dev.piecewise.checker.conform.Lost;
-import dev.piecewise.checker.conform.Unexplained;
+import dev.piecewise.checker.conform.ConformanceViolation;
+import dev.piecewise.checker.conform.GuidedValidator;
+import dev.piecewise.checker.conform.RecordedStep;
+import dev.piecewise.checker.conform.RecordedStep.Kind;
+import dev.piecewise.checker.conform.TraceValidator;
+import dev.piecewise.checker.conform.ValidationInconclusive;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Judge;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -41,12 +41,12 @@ class HotKeyRecordingTest {
   private static final Ref<Shard.Reply> CLIENT = Shard.CLIENT.at(0);
   private static final ShardMap MAP = ShardMap.even(List.of(List.of(0, 1, 2), List.of(0, 1, 2)));
 
-  private final Follower shard =
-      new Guided<>(
+  private final TraceValidator shard =
+      new GuidedValidator<>(
           "shard",
           ShardGuide.BOUNDARY,
-          new ShardModel(MAP, 0, ShardModel.Aging.NONE, Shelves.IN_MEMORY),
-          new ShardGuide(Shelves.IN_MEMORY));
+          new ShardModel(MAP, 0, ShardModel.Aging.NONE, SpillableMaps.IN_MEMORY),
+          new ShardGuide(SpillableMaps.IN_MEMORY));
   private Ref<?> replica = Shard.REPLICA.at(0, "0");
   private long stamp;
 
@@ -55,12 +55,12 @@ class HotKeyRecordingTest {
     Shard.Prepare across = prepare(true, A);
     Bytes seat = Bytes.of("seat");
     var holder =
-        new Stored.Undecided(
-            across.attempt(), across.age(), across.slots(), across.part(), Judge.first(0));
+        new ShardRow.Prepared(
+            across.attempt(), across.age(), across.slots(), across.part(), VoteEvaluator.first(0));
     log(List.of(cast(across), new Disk.Put(seat, holder)));
     Shard.Prepare within = prepare(false, A, B);
     tell(across);
-    Attempt read = read(B);
+    AttemptId read = read(B);
     note(within);
     answer(read, (String) null);
     commit(within);
@@ -75,7 +75,7 @@ class HotKeyRecordingTest {
     Shard.Prepare across = prepare(true, B);
     Shard.Prepare within = prepare(false, A);
     note(within);
-    Attempt read = read(A, B);
+    AttemptId read = read(A, B);
     commit(across);
     tell(across);
     commit(within);
@@ -90,24 +90,24 @@ class HotKeyRecordingTest {
     note(within);
     commit(within);
     tell(within);
-    Attempt read = read(A);
-    assertThatThrownBy(() -> answer(read, (String) null)).isInstanceOf(Unexplained.class);
+    AttemptId read = read(A);
+    assertThatThrownBy(() -> answer(read, (String) null)).isInstanceOf(ConformanceViolation.class);
   }
 
   @Test
   void aReadMayNotShowAWriteThatIsNeverCommitted() {
     note(prepare(false, A));
     answer(read(A), "1");
-    assertThatThrownBy(shard::finish).isInstanceOf(Unexplained.class);
+    assertThatThrownBy(shard::finish).isInstanceOf(ConformanceViolation.class);
   }
 
   @Test
   void aVoteThatIsLostWithItsReignTakesEffectWhenItIsCastAgain() {
-    add(Kind.TOOK, Table.CLIENT.at(0, "0"), new Table.Lead(1));
+    add(Kind.TOOK, Table.CLIENT.at(0, "0"), new Table.BecameLeader(1));
     Shard.Prepare within = prepare(false, A);
     note(within);
     replica = Shard.REPLICA.at(1, "0");
-    add(Kind.TOOK, Table.CLIENT.at(1, "0"), new Table.Lead(1));
+    add(Kind.TOOK, Table.CLIENT.at(1, "0"), new Table.BecameLeader(1));
     answer(read(A), (String) null);
     note(within);
     commit(within);
@@ -124,14 +124,20 @@ class HotKeyRecordingTest {
       commit();
     }
     commit(within);
-    assertThatThrownBy(() -> tell(within)).isInstanceOf(Lost.class);
+    assertThatThrownBy(() -> tell(within)).isInstanceOf(ValidationInconclusive.class);
   }
 
   private Shard.Prepare prepare(boolean spansShards, Bytes... keys) {
-    Part part = Part.of(Stream.of(keys).map(key -> new Op.Add(key, 1)).toArray(Op[]::new));
+    Subtransaction subtransaction =
+        Subtransaction.of(Stream.of(keys).map(key -> new Op.Add(key, 1)).toArray(Op[]::new));
     List<Integer> slots = spansShards ? List.of(SLOT, Slots.COUNT - 1) : List.of(SLOT);
     var prepare =
-        new Shard.Prepare(new Attempt(1, 0, stamp), new Age(0, stamp), slots, part, CLIENT);
+        new Shard.Prepare(
+            new AttemptId(1, 0, stamp),
+            new TransactionAge(0, stamp),
+            slots,
+            subtransaction,
+            CLIENT);
     add(Kind.TOOK, replica, prepare);
     return prepare;
   }
@@ -145,34 +151,36 @@ class HotKeyRecordingTest {
   }
 
   private void log(List<Disk.Change> changes) {
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Committed(0, changes));
+    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new CommitHint(0, changes));
   }
 
   private static Disk.Change cast(Shard.Prepare prepare) {
-    return new Disk.Put(RowKeys.vote(prepare.attempt()), new Stored.Cast(yes(prepare), List.of()));
+    return new Disk.Put(
+        RowKeys.vote(prepare.attempt()), new ShardRow.VoteRecord(yes(prepare), List.of()));
   }
 
   private static Vote yes(Shard.Prepare prepare) {
-    return new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), new Result.Done()));
+    return new Vote.Yes(Collections.nCopies(prepare.part().ops().size(), new OpResult.Done()));
   }
 
   private void tell(Shard.Prepare prepare) {
     add(Kind.SENT, CLIENT, new Shard.Voted(prepare.attempt(), SLOT, yes(prepare)));
   }
 
-  private Attempt read(Bytes... keys) {
-    var name = new Attempt(1, 0, stamp);
+  private AttemptId read(Bytes... keys) {
+    var name = new AttemptId(1, 0, stamp);
     add(
         Kind.TOOK,
         replica,
-        new Shard.Read(name, Part.of(Stream.of(keys).map(Op.Get::new).toArray(Op[]::new)), CLIENT));
+        new Shard.Read(
+            name, Subtransaction.of(Stream.of(keys).map(Op.Get::new).toArray(Op[]::new)), CLIENT));
     return name;
   }
 
-  private void answer(Attempt read, String... values) {
-    List<Result> results =
+  private void answer(AttemptId read, String... values) {
+    List<OpResult> results =
         Stream.of(values)
-            .<Result>map(it -> new Result.Value(Optional.ofNullable(it).map(Bytes::of)))
+            .<OpResult>map(it -> new OpResult.Value(Optional.ofNullable(it).map(Bytes::of)))
             .toList();
     add(Kind.SENT, CLIENT, new Shard.Voted(read, SLOT, new Vote.Yes(results)));
   }
@@ -182,6 +190,6 @@ class HotKeyRecordingTest {
   }
 
   private void add(Ref<?> machine, Kind kind, Ref<?> to, Object message) {
-    shard.follow(new Entry(stamp++, machine, kind, to, message, 20));
+    shard.follow(new RecordedStep(stamp++, machine, kind, to, message, 20));
   }
 }

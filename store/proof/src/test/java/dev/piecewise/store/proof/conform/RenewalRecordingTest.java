@@ -1,24 +1,24 @@
 package dev.piecewise.store.proof.conform;
 
-import dev.piecewise.checker.conform.Entry;
-import dev.piecewise.checker.conform.Entry.Kind;
-import dev.piecewise.checker.conform.Follower;
-import dev.piecewise.checker.conform.Guided;
+import dev.piecewise.checker.conform.GuidedValidator;
+import dev.piecewise.checker.conform.RecordedStep;
+import dev.piecewise.checker.conform.RecordedStep.Kind;
+import dev.piecewise.checker.conform.TraceValidator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.shard.Age;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Outcome;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.participant.Stored;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,22 +30,22 @@ class RenewalRecordingTest {
   private static final Ref<Shard.Reply> CLIENT = Shard.CLIENT.at(0);
   private static final Vote YES = new Vote.Yes(List.of());
 
-  private final Follower shard =
-      new Guided<>(
+  private final TraceValidator shard =
+      new GuidedValidator<>(
           "shard",
           ShardGuide.BOUNDARY,
           new ShardModel(
               ShardMap.even(List.of(List.of(0, 1, 2))),
               0,
               new ShardModel.Aging(1, 2),
-              Shelves.IN_MEMORY),
-          new ShardGuide(Shelves.IN_MEMORY));
+              SpillableMaps.IN_MEMORY),
+          new ShardGuide(SpillableMaps.IN_MEMORY));
   private long stamp;
 
   @BeforeEach
   void commitAnIdAndGrowOld() {
     claim("old", 100, false, YES);
-    log(new Disk.Put(Bytes.of("generation"), new Stored.Generation(2, Long.MIN_VALUE)));
+    log(new Disk.Put(Bytes.of("generation"), new ShardRow.Generation(2, Long.MIN_VALUE)));
   }
 
   @Test
@@ -58,35 +58,42 @@ class RenewalRecordingTest {
   /** The batch does not show the deletion if a later claim in it has written the id again. */
   @Test
   void aRenewalThatHasExpiredShowsThatItsIdWasForgotten() {
-    var lookup = new Shard.Read(new Attempt(1, 0, stamp), part("late", 200, false), CLIENT);
+    var lookup = new Shard.Read(new AttemptId(1, 0, stamp), part("late", 200, false), CLIENT);
     add(REPLICA, Kind.TOOK, REPLICA, new Shard.Expire(lookup));
     claim("old", 200, true, new Vote.Expired());
     shard.finish();
   }
 
-  private static Part part(String id, long untilMillis, boolean renews) {
-    var outcome = new Outcome(Bytes.EMPTY, untilMillis, Outcome.COMMITTED);
-    return new Part(Optional.of(new Part.Claim(Bytes.of(id), outcome, renews)), List.of());
+  private static Subtransaction part(String id, long untilMillis, boolean renews) {
+    var recordedOutcome = new RecordedOutcome(Bytes.EMPTY, untilMillis, RecordedOutcome.COMMITTED);
+    return new Subtransaction(
+        Optional.of(new Subtransaction.IdClaim(Bytes.of(id), recordedOutcome, renews)), List.of());
   }
 
   private void claim(String id, long untilMillis, boolean renews, Vote vote) {
-    Part part = part(id, untilMillis, renews);
-    var attempt = new Attempt(1, 0, stamp);
-    var prepare = new Shard.Prepare(attempt, new Age(0, stamp), List.of(part.slot()), part, CLIENT);
+    Subtransaction subtransaction = part(id, untilMillis, renews);
+    var attemptId = new AttemptId(1, 0, stamp);
+    var prepare =
+        new Shard.Prepare(
+            attemptId,
+            new TransactionAge(0, stamp),
+            List.of(subtransaction.slot()),
+            subtransaction,
+            CLIENT);
     add(REPLICA, Kind.TOOK, REPLICA, prepare);
     if (vote instanceof Vote.Yes) {
-      add(REPLICA, Kind.NOTED, REPLICA, attempt);
+      add(REPLICA, Kind.NOTED, REPLICA, attemptId);
     }
-    log(new Disk.Put(RowKeys.vote(attempt), new Stored.Cast(vote, List.of())));
-    add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(attempt, part.slot(), vote));
+    log(new Disk.Put(RowKeys.vote(attemptId), new ShardRow.VoteRecord(vote, List.of())));
+    add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(attemptId, subtransaction.slot(), vote));
   }
 
   private void log(Disk.Change change) {
-    var committed = new Committed(0, List.of(change));
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), committed);
+    var commitHint = new CommitHint(0, List.of(change));
+    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), commitHint);
   }
 
   private void add(Ref<?> machine, Kind kind, Ref<?> to, Object message) {
-    shard.follow(new Entry(stamp++, machine, kind, to, message, 20));
+    shard.follow(new RecordedStep(stamp++, machine, kind, to, message, 20));
   }
 }

@@ -3,28 +3,28 @@ package dev.piecewise.store.proof.conform;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.conform.Conformance;
-import dev.piecewise.checker.conform.Entry;
-import dev.piecewise.checker.conform.Entry.Kind;
-import dev.piecewise.checker.conform.Excerpt;
-import dev.piecewise.checker.conform.Finding;
-import dev.piecewise.checker.conform.Finding.Verdict;
-import dev.piecewise.checker.conform.Follower;
-import dev.piecewise.checker.conform.Guided;
-import dev.piecewise.checker.conform.Subject;
+import dev.piecewise.checker.conform.ConformanceResult;
+import dev.piecewise.checker.conform.ConformanceResult.Verdict;
+import dev.piecewise.checker.conform.GuidedValidator;
+import dev.piecewise.checker.conform.RecordedStep;
+import dev.piecewise.checker.conform.RecordedStep.Kind;
+import dev.piecewise.checker.conform.RecordingPartition;
+import dev.piecewise.checker.conform.TraceValidator;
+import dev.piecewise.checker.conform.ViolationExcerpt;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Shelf;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMap;
+import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.LogModel;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.PlacementModel;
-import dev.piecewise.store.placement.Receipt;
+import dev.piecewise.store.placement.ChangeRecord;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
@@ -44,26 +44,26 @@ class UnfinishedRecordingTest {
 
   @TempDir Path folder;
 
-  private final List<Entry> recording = new ArrayList<>();
+  private final List<RecordedStep> recording = new ArrayList<>();
 
   @Test
   void answersAreJudgedWhileAMoveIsUnderWay() throws IOException {
-    var move = new Change.Move(0, List.of(1, 2, 3));
+    var move = new TopologyChange.Move(0, List.of(1, 2, 3));
     add(DESK, Kind.TOOK, DESK, new Placement.Ask(1, move, OPERATOR));
     var begun =
-        new Disk.Put(Bytes.of("1"), new Receipt(1, 1, move, Optional.of(0), Optional.empty()));
+        new Disk.Put(Bytes.of("1"), new ChangeRecord(1, 1, move, Optional.of(0), Optional.empty()));
     add(
         Log.REPLICA.at(0),
         Kind.SENT,
         Log.CLIENT.at(0),
-        new Committed(Group.DIRECTORY, List.of(begun)));
-    add(DESK, Kind.TOOK, DESK, new Placement.Ask(2, new Change.Unpin(1), OPERATOR));
-    add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new Outcome.Done()));
+        new CommitHint(ReplicaGroup.DIRECTORY, List.of(begun)));
+    add(DESK, Kind.TOOK, DESK, new Placement.Ask(2, new TopologyChange.Unpin(1), OPERATOR));
+    add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new ChangeOutcome.Done()));
     assertThat(check(this::placement))
-        .returns(Verdict.PASS, Finding::verdict)
-        .returns(3L, Finding::messages);
+        .returns(Verdict.PASS, ConformanceResult::verdict)
+        .returns(3L, ConformanceResult::messages);
 
-    add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new Outcome.RolledBack()));
+    add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new ChangeOutcome.RolledBack()));
     assertFailsAndReplays(check(this::placement));
   }
 
@@ -72,23 +72,27 @@ class UnfinishedRecordingTest {
     for (int node = 0; node < 3; node++) {
       add(Log.REPLICA.at(node, "0"), Kind.TOOK, Log.REPLICA.at(node, "0"), new Log.Open(0));
     }
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Log.Lead(1));
-    add(Log.REPLICA.at(1, "0"), Kind.SENT, Log.CLIENT.at(1, "0"), new Log.Follow(0));
+    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Log.BecameLeader(1));
+    add(Log.REPLICA.at(1, "0"), Kind.SENT, Log.CLIENT.at(1, "0"), new Log.BecameFollower(0));
     assertThat(check(this::log))
-        .returns(Verdict.PASS, Finding::verdict)
-        .returns(5L, Finding::messages);
+        .returns(Verdict.PASS, ConformanceResult::verdict)
+        .returns(5L, ConformanceResult::messages);
 
     add(Log.REPLICA.at(1, "0"), Kind.SENT, Log.CLIENT.at(1, "0"), new Log.Apply(1, "unproposed"));
     assertFailsAndReplays(check(this::log));
   }
 
-  private static void assertFailsAndReplays(Finding finding) throws IOException {
-    assertThat(finding.verdict()).isEqualTo(Verdict.FAIL);
-    assertThat(Excerpt.replay(finding.excerpt().orElseThrow(), StoreRecording.PACKAGES).violation())
+  private static void assertFailsAndReplays(ConformanceResult conformanceResult)
+      throws IOException {
+    assertThat(conformanceResult.verdict()).isEqualTo(Verdict.FAIL);
+    assertThat(
+            ViolationExcerpt.replay(
+                    conformanceResult.excerpt().orElseThrow(), StoreRecording.PACKAGES)
+                .violation())
         .isPresent();
   }
 
-  private Follower placement(Shelves shelves) {
+  private TraceValidator placement(SpillableMaps spillableMaps) {
     var members =
         IntStream.range(0, 4)
             .mapToObj(
@@ -98,31 +102,34 @@ class UnfinishedRecordingTest {
                         Address.parse("127.0.0.1:2" + node),
                         false))
             .toList();
-    Chart chart = new ClusterConfig("books", 2, members, null).foundingChart();
-    return new Guided<>(
-        "placement", PlacementGuide.BOUNDARY, new PlacementModel(chart, 3), new PlacementGuide());
+    Topology topology = new ClusterConfig("books", 2, members, null).foundingChart();
+    return new GuidedValidator<>(
+        "placement",
+        PlacementGuide.BOUNDARY,
+        new PlacementModel(topology, 3),
+        new PlacementGuide());
   }
 
-  private Follower log(Shelves shelves) {
-    Shelf<Long, Object> committed = shelves.create();
+  private TraceValidator log(SpillableMaps spillableMaps) {
+    SpillableMap<Long, Object> committed = spillableMaps.create();
     var model = new LogModel("0", List.of(0, 1, 2), List.of(), committed, 0);
-    return new Guided<>("log", LogGuide.BOUNDARY, model, new LogGuide(committed, 0));
+    return new GuidedValidator<>("log", LogGuide.BOUNDARY, model, new LogGuide(committed, 0));
   }
 
   private void add(Ref<?> machine, Kind kind, Ref<?> to, Object message) {
-    recording.add(new Entry(recording.size(), machine, kind, to, message, 20));
+    recording.add(new RecordedStep(recording.size(), machine, kind, to, message, 20));
   }
 
-  private Finding check(Function<Shelves, Follower> maker) {
-    Subject subject =
+  private ConformanceResult check(Function<SpillableMaps, TraceValidator> maker) {
+    RecordingPartition recordingPartition =
         (storage, sink) -> {
-          Follower follower = maker.apply(storage);
-          for (Entry entry : recording) {
-            if (!sink.test(follower, entry)) {
+          TraceValidator traceValidator = maker.apply(storage);
+          for (RecordedStep recordedStep : recording) {
+            if (!sink.test(traceValidator, recordedStep)) {
               return;
             }
           }
         };
-    return new Conformance(folder, folder).check(List.of(subject)).getFirst();
+    return new Conformance(folder, folder).check(List.of(recordingPartition)).getFirst();
   }
 }

@@ -1,12 +1,12 @@
 package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.Shape;
+import dev.piecewise.store.server.command.ReplyShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,12 +31,12 @@ final class Bank {
   private double nextMicros;
 
   Bank(double slowness, double skew) {
-    var cells = new HashMap<Bytes, Cell>();
+    var cells = new HashMap<Bytes, VersionedValue>();
     for (int rank = 0; rank < ACCOUNTS; rank++) {
       // A busy account has wandered by about this much after half a minute of the benchmark.
       long drift = (long) (20_000 * random.nextDouble(2) * Math.pow(rank + 1, -skew / 2));
       long balance = random.nextInt(2_001) + (skew > 0 ? drift : 0);
-      cells.put(account(rank), Cell.ABSENT.holding(Decimal.format(balance)));
+      cells.put(account(rank), VersionedValue.ABSENT.holding(Decimal.format(balance)));
       weightUpTo[rank] = Math.pow(rank + 1, -skew) + (rank == 0 ? 0 : weightUpTo[rank - 1]);
     }
     cluster = new VirtualCluster(slowness, cells);
@@ -91,7 +91,8 @@ final class Bank {
   private void step() {
     while (nextMicros <= (double) processors.nowMicros) {
       boolean read = random.nextDouble(1 + readsPerTransfer) >= 1;
-      Call call = read ? new Call.Data(List.of(new Op.Get(draw())), Shape.FIRST_VALUE) : transfer();
+      Call call =
+          read ? new Call.Data(List.of(new Op.Get(draw())), ReplyShape.FIRST_VALUE) : transfer();
       wishes.add(new Clients.Wish(call, (long) nextMicros));
       clients.offer(wishes.getLast());
       nextMicros += 1e6 * random.nextExponential() / transfersPerSecond / (1 + readsPerTransfer);

@@ -6,8 +6,8 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
-import dev.piecewise.store.server.connection.Line;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,15 +128,15 @@ final class Clients {
     Socket(int node, String name, int thread, int depth) {
       this.node = node;
       this.depth = depth;
-      var self = Line.SOCKET.at(node, name);
+      var self = SocketProtocol.SOCKET.at(node, name);
       var coordinator = Store.COORDINATOR.at(node, Integer.toString(thread));
-      processors.add(this, self, thread, List.of(Line.SOCKET));
+      processors.add(this, self, thread, List.of(SocketProtocol.SOCKET));
       connection =
           processors.add(
               new Connection(self, coordinator, ConnectionSettings.STANDARD),
-              self.as(Line.CONNECTION),
+              self.as(SocketProtocol.CONNECTION),
               thread,
-              List.of(Line.CONNECTION, Store.CLIENT));
+              List.of(SocketProtocol.CONNECTION, Store.CLIENT));
     }
 
     void send(Wish wish) {
@@ -146,20 +146,20 @@ final class Clients {
       if (owed[node]++ == 0) {
         quietSinceMicros[node] = processors.nowMicros;
       }
-      connection.post(new Line.Calls(List.of(wish.call)), 0);
+      connection.post(new SocketProtocol.Calls(List.of(wish.call)), 0);
       retry(attempt, SILENCE_MICROS);
     }
 
     @Override
     public void receive(Object output, Context context) {
-      if (!(output instanceof Line.Replied(Reply reply))) {
-        connection.post(new Line.Room(), 0);
+      if (!(output instanceof SocketProtocol.Replied(RespReply respReply))) {
+        connection.post(new SocketProtocol.Room(), 0);
         return;
       }
       Try attempt = open.remove();
       owed[node]--;
       quietSinceMicros[node] = processors.nowMicros;
-      if (reply instanceof Reply.Problem) {
+      if (respReply instanceof RespReply.Problem) {
         refusals++;
         attempt.wish.finished |= !stubborn;
         retry(attempt, BACK_OFF_MICROS);

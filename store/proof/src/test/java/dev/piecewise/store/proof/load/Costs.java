@@ -1,9 +1,9 @@
 package dev.piecewise.store.proof.load;
 
-import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.server.connection.Line;
+import dev.piecewise.store.server.connection.SocketProtocol;
 
 /**
  * Microseconds of processor time for each kind of input. They are estimates. A transfer comes to
@@ -17,13 +17,13 @@ final class Costs {
 
   static double micros(Object message) {
     return switch (message) {
-      case Line.Calls calls -> 4.0 * calls.calls().size();
+      case SocketProtocol.Calls calls -> 4.0 * calls.calls().size();
       case Shard.Prepare prepare -> 12 + 4.0 * prepare.part().ops().size();
       case Shard.Read _, Shard.Decide _ -> 8;
-      case Fellow.Message _ -> 4;
+      case PeerShard.Message _ -> 4;
       case Table.Read read -> 2 + 6.0 * read.keys().size();
       case Table.Write write -> 12 + 2.5 * write.changes().size();
-      case Table.Confirm _ -> 4;
+      case Table.ConfirmLeadership _ -> 4;
       default -> 1;
     };
   }

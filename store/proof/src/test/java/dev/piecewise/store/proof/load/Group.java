@@ -50,7 +50,10 @@ final class Group {
   void elect() {
     Processors.Host leader = replicas.getFirst();
     for (Processors.Host replica : replicas) {
-      var news = replica == leader ? new Table.Lead(1) : new Table.Follow(leader.self().node());
+      var news =
+          replica == leader
+              ? new Table.BecameLeader(1)
+              : new Table.BecameFollower(leader.self().node());
       replica.queue(0, () -> reply(news, replica));
     }
   }
@@ -61,8 +64,11 @@ final class Group {
         uncommitted.add(write);
         askFollowers(write, SYNC_MICROS, () -> commitUpTo(write.number(), context));
       }
-      case Table.Confirm confirm ->
-          askFollowers(confirm, 0, () -> reply(new Table.Confirmed(1, confirm.number()), context));
+      case Table.ConfirmLeadership confirmLeadership ->
+          askFollowers(
+              confirmLeadership,
+              0,
+              () -> reply(new Table.LeadershipConfirmed(1, confirmLeadership.number()), context));
       case Table.Read read -> answer(read, read.keys().stream(), context);
       case Table.Scan scan ->
           answer(scan, rows.keySet().stream().filter(it -> covers(scan, it)).sorted(), context);

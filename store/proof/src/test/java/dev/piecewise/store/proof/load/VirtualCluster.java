@@ -1,13 +1,13 @@
 package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
-import dev.piecewise.store.coordinator.Settings;
+import dev.piecewise.store.coordinator.CoordinatorSettings;
 import dev.piecewise.store.participant.Participant;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,16 +26,19 @@ final class VirtualCluster {
       ShardMap.even(IntStream.range(0, SHARDS).mapToObj(VirtualCluster::nodesOf).toList());
   private final List<Group> groups = new ArrayList<>();
 
-  VirtualCluster(double slowness, Map<Bytes, Cell> cells) {
+  VirtualCluster(double slowness, Map<Bytes, VersionedValue> cells) {
     processors = new Processors(NODES, slowness);
-    var shares = IntStream.range(0, SHARDS).mapToObj(_ -> new HashMap<Bytes, Cell>()).toList();
-    cells.forEach((key, cell) -> shares.get(ownerOf(key).shard()).put(key, cell));
-    var settings = dev.piecewise.store.participant.Settings.production(Duration.ofHours(1));
+    var shares =
+        IntStream.range(0, SHARDS).mapToObj(_ -> new HashMap<Bytes, VersionedValue>()).toList();
+    cells.forEach(
+        (key, versionedValue) -> shares.get(ownerOf(key).shard()).put(key, versionedValue));
+    var participantSettings =
+        dev.piecewise.store.participant.ParticipantSettings.production(Duration.ofHours(1));
     for (int shard = 0; shard < SHARDS; shard++) {
       var group = new Group(processors, Participant.rowsOf(shares.get(shard)));
       int thread = shard / NODES % Processors.THREADS_IN_A_NODE;
       for (int node : nodesOf(shard)) {
-        var participant = new Participant(map, shard, settings);
+        var participant = new Participant(map, shard, participantSettings);
         processors.add(participant, Shard.at(node, shard), thread, Participant.INTERFACES);
         group.addReplica(node, shard, thread);
       }
@@ -45,7 +48,7 @@ final class VirtualCluster {
     for (int node = 0; node < NODES; node++) {
       for (int thread = 0; thread < Processors.THREADS_IN_A_NODE; thread++) {
         var address = Store.COORDINATOR.at(node, Integer.toString(thread));
-        var coordinator = new Coordinator(map, Settings.production());
+        var coordinator = new Coordinator(map, CoordinatorSettings.production());
         processors.add(coordinator, address, thread, Coordinator.INTERFACES);
       }
     }

@@ -28,22 +28,25 @@ final class DamageChecks {
    * A node sets a damaged log aside and keeps its table. A founder's older disk never goes back so
    * far, but that of a member which began with nothing does.
    */
-  private static final Group LOSING_A_LOG = Group.ofThree(new Demand(4, 2, 3)).withSpares(1);
+  private static final RaftScenario LOSING_A_LOG =
+      RaftScenario.ofThree(new Demand(4, 2, 3)).withSpares(1);
 
-  private static final Group SLOW =
-      Group.ofThree(new Demand(8, 1, 3).atPace(1))
-          .with(Replicas.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 0)));
+  private static final RaftScenario SLOW =
+      RaftScenario.ofThree(new Demand(8, 1, 3).atPace(1))
+          .with(
+              RaftPieces.TINY.with(new Batching(2, Integer.MAX_VALUE, 2, 1, Integer.MAX_VALUE, 0)));
 
   /** Two commands use up the bytes that may wait for a client. */
-  private static final Group LARGE =
-      Group.ofThree(new Demand(8, 1, 2).sized(Log.PACE_BYTES / 2))
+  private static final RaftScenario LARGE =
+      RaftScenario.ofThree(new Demand(8, 1, 2).sized(Log.PACE_BYTES / 2))
           .with(
-              Replicas.TINY.with(
+              RaftPieces.TINY.with(
                   new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Log.PACE_BYTES, 0)));
 
   /** More heartbeats than a run has timers, so no follower is ever silent for that long. */
-  private static final Group PATIENT =
-      Group.ofThree(new Demand(4, 0, 4)).with(Replicas.TINY.with(new Retention(1, 0, 1 << 20, 8)));
+  private static final RaftScenario PATIENT =
+      RaftScenario.ofThree(new Demand(4, 0, 4))
+          .with(RaftPieces.TINY.with(new Retention(1, 0, 1 << 20, 8)));
 
   private DamageChecks() {}
 
@@ -86,7 +89,7 @@ final class DamageChecks {
     return check.reaches(
         "committed commands wait in the log",
         view ->
-            States.any(
+            RaftStates.any(
                 view,
                 each ->
                     !each.fetching()
@@ -95,18 +98,19 @@ final class DamageChecks {
   }
 
   private static boolean isReplayBounded(View view) {
-    AnyLogClient client = States.client(view);
-    return !States.any(
+    AnyLogClient client = RaftStates.client(view);
+    return !RaftStates.any(
         view,
         each -> !client.leads(each.node()) && each.applied() - client.applied(each.node()) > 2);
   }
 
   private static boolean noneNeedsASnapshot(View view) {
-    return !States.any(view, one -> States.any(view, other -> other.lastIndex() < one.baseIndex()));
+    return !RaftStates.any(
+        view, one -> RaftStates.any(view, other -> other.lastIndex() < one.baseIndex()));
   }
 
   private static Check losingTwo(String name) {
-    return Group.ofThree(new Demand(3, 1, 1))
+    return RaftScenario.ofThree(new Demand(3, 1, 1))
         .promises(name)
         .faults(Faults.lossy().crashing(EMPTY_DISK))
         .reachesMark("too many logs lost");
@@ -118,8 +122,9 @@ final class DamageChecks {
         "a replica lacks a commit",
         view ->
             view.inFlight() == 0
-                && States.client(view).asked() == 1
-                && States.any(view, each -> each.stored() < States.client(view).highestApplied()),
+                && RaftStates.client(view).asked() == 1
+                && RaftStates.any(
+                    view, each -> each.stored() < RaftStates.client(view).highestApplied()),
         deep(STORMY.crashes(0).damagedDisks(0), 50_000),
         8);
   }
@@ -127,13 +132,14 @@ final class DamageChecks {
   private static Check losingALog(Check check) {
     return check.reaches(
         "a blank log beside a client that has saved",
-        view -> States.any(view, each -> isBlank(each) && each.applied() > 0 && !each.fetching()));
+        view ->
+            RaftStates.any(view, each -> isBlank(each) && each.applied() > 0 && !each.fetching()));
   }
 
   private static boolean isPartlyRefilled(View view) {
-    long committed = States.client(view).highestApplied();
+    long committed = RaftStates.client(view).highestApplied();
     List<ReplicaStatus> lacking =
-        States.statuses(view).stream().filter(each -> each.stored() < committed).toList();
+        RaftStates.statuses(view).stream().filter(each -> each.stored() < committed).toList();
     return lacking.size() == 2
         && lacking.stream().anyMatch(each -> !each.trusted() && !isBlank(each));
   }
@@ -143,6 +149,6 @@ final class DamageChecks {
   }
 
   private static Search deep(Bounds bounds, long runs) {
-    return Group.onceFounded(Search.deep(bounds, runs, 400));
+    return RaftScenario.onceFounded(Search.deep(bounds, runs, 400));
   }
 }

@@ -17,7 +17,7 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
-import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
@@ -59,21 +59,22 @@ final class DuplicateIdChecks {
             .faults(Faults.lossy().crashing(FOR_GOOD).onNodes(ORIGINAL, DUPLICATE))
             .reachesMark("fenced replica answered")
             .patience(10_000)
-            .finishes("a leader serves", view -> States.client(view).isServed(MEMBERS))
+            .finishes("a leader serves", view -> RaftStates.client(view).isServed(MEMBERS))
             .finishes("a process that is left alone is trusted", DuplicateIdChecks::survivorCounts)
             .search(onceFounded(Search.deep(STORMY.crashes(1), 1_000, 400))));
   }
 
   private static boolean survivorCounts(View view) {
-    AnyLogClient client = States.client(view);
+    AnyLogClient client = RaftStates.client(view);
     int survivor = client.isGone(ORIGINAL) ? DUPLICATE : ORIGINAL;
     return client.gone() == 0
         || (isTrusted(view, survivor) && client.applied(survivor) == client.highestApplied());
   }
 
   private static Check safety(String name) {
-    return Invariants.addAgreement(
-        Check.named("replication.safety." + name).of(Logs.promising(processes()).and(clients())),
+    return RaftInvariants.addAgreement(
+        Check.named("replication.safety." + name)
+            .of(LogPieces.promising(processes()).and(clients())),
         view -> List.of(replicas(view)));
   }
 
@@ -86,14 +87,14 @@ final class DuplicateIdChecks {
   }
 
   private static Piece clients() {
-    return Logs.anyClient(Group.NAME, PROCESSES, new Demand(8, 6, 4));
+    return LogPieces.anyClient(RaftScenario.NAME, PROCESSES, new Demand(8, 6, 4));
   }
 
   private static Search onceFounded(Search search) {
     return search.from(
         "the first three processes are trusted",
         view ->
-            States.client(view).asked() == 0
+            RaftStates.client(view).asked() == 0
                 && MEMBERS.stream().allMatch(node -> isTrusted(view, node)),
         Search.deep(Bounds.standard().timers(4), 10_000, 300),
         1);
@@ -103,7 +104,7 @@ final class DuplicateIdChecks {
     return search.from(
         "both processes believe that they are trusted",
         view ->
-            States.client(view).asked() <= 6
+            RaftStates.client(view).asked() <= 6
                 && isTrusted(view, ORIGINAL)
                 && isTrusted(view, DUPLICATE),
         onceFounded(Search.deep(STORMY, 50_000, 300)),

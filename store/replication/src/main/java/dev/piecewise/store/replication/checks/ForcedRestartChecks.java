@@ -14,7 +14,7 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.replication.Entry;
+import dev.piecewise.store.replication.RaftEntry;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.Replication;
 import java.time.Duration;
@@ -73,7 +73,7 @@ final class ForcedRestartChecks {
                 Search.deep(BOUNDS, 50_000, 200),
                 4);
     return Check.named("replication.forced-restart.salvage")
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(Occasion.LOST_TABLES)))
+        .of(RaftPieces.real(RaftScenario.NAME, MEMBERS).and(clients(Occasion.LOST_TABLES)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
         .reaches("a client skips a gap", view -> view.only(Clients.class).hasSkippedAGap)
         .reachesMark("forced restart", "forced restart given up", "snapshot installed")
@@ -90,7 +90,7 @@ final class ForcedRestartChecks {
   }
 
   private static boolean haveAllForgotten(View view) {
-    return States.statuses(view).stream().filter(it -> it.forgotten() > 0).count()
+    return RaftStates.statuses(view).stream().filter(it -> it.forgotten() > 0).count()
         == MEMBERS.size();
   }
 
@@ -100,7 +100,7 @@ final class ForcedRestartChecks {
     Predicate<View> lags =
         view ->
             view.only(Clients.class).highestPosition() == 1
-                && States.any(
+                && RaftStates.any(
                     view, it -> it.trusted() && it.applied() == 0 && third.test(view, it));
     Search damaging =
         Search.deep(BOUNDS.crashes(2).damagedDisks(2), 50_000, 12)
@@ -110,7 +110,7 @@ final class ForcedRestartChecks {
                 Search.deep(BOUNDS, 50_000, 200),
                 8);
     return Check.named(name)
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(Occasion.LOST_MEMBER)))
+        .of(RaftPieces.real(RaftScenario.NAME, MEMBERS).and(clients(Occasion.LOST_MEMBER)))
         .faults(Faults.lossy().crashing(Crash.EMPTY_DISK, Crash.OLDER_DISK))
         .reachesMark("log below a floor")
         .search(
@@ -129,7 +129,7 @@ final class ForcedRestartChecks {
 
   private static Check check(String name, Occasion occasion) {
     return Check.named(name)
-        .of(Replicas.real(Group.NAME, MEMBERS).and(clients(occasion)))
+        .of(RaftPieces.real(RaftScenario.NAME, MEMBERS).and(clients(occasion)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.FOR_GOOD))
         .damageOnlyWhen("no recovery has begun", it -> !it.only(Clients.class).hasForced)
         .reachesMark("forced restart", "snapshot installed")
@@ -139,7 +139,7 @@ final class ForcedRestartChecks {
 
   private static boolean isResuming(View view) {
     Clients clients = view.only(Clients.class);
-    return States.any(
+    return RaftStates.any(
         view,
         replica -> {
           Client client = clients.running.get(replica.node());
@@ -150,23 +150,27 @@ final class ForcedRestartChecks {
   private static boolean isTableAhead(View view) {
     Clients clients = view.only(Clients.class);
     long longestLog =
-        States.statuses(view).stream().mapToLong(it -> it.stored()).max().orElse(Long.MAX_VALUE);
+        RaftStates.statuses(view).stream()
+            .mapToLong(it -> it.stored())
+            .max()
+            .orElse(Long.MAX_VALUE);
     return clients.running.size() == 2
         && !clients.hasForced
-        && States.statuses(view).size() == 2
+        && RaftStates.statuses(view).size() == 2
         && clients.highestPosition() > longestLog;
   }
 
   private static boolean holdsAnother(View view, ReplicaStatus replica) {
     Map<Bytes, Object> disk = view.durableDisk(Log.REPLICA.at(replica.node()));
     return replica.stored() == 1
-        && Replication.entryIn(disk, replica.lastIndex()) instanceof Entry.Command(Object command)
+        && Replication.entryIn(disk, replica.lastIndex())
+            instanceof RaftEntry.Command(Object command)
         && view.only(Clients.class).running.values().stream()
             .noneMatch(client -> client.state.commands().contains(command));
   }
 
   private static boolean haveTwoGoneBack(View view) {
-    List<ReplicaStatus> all = States.statuses(view);
+    List<ReplicaStatus> all = RaftStates.statuses(view);
     return view.crashes() == 2
         && all.stream().filter(it -> !it.trusted() && it.stored() == 0).count() == 2
         && all.stream().filter(ReplicaStatus::refilling).count() < 2;
@@ -199,7 +203,7 @@ final class ForcedRestartChecks {
     boolean hasEverOpened;
     boolean hasLeader;
     long reign;
-    Log.Fetch fetch;
+    Log.FetchSnapshot fetchSnapshot;
 
     /** Whether a copy that no client can serve has gone on for long enough. */
     boolean givesUp;
@@ -256,18 +260,18 @@ final class ForcedRestartChecks {
         case Log.Apply(long position, Object command) -> {
           apply(client, position, command);
           if (occasion == Occasion.LOST_TABLES) {
-            context.send(context.self(Log.REPLICA), new Log.Saved(position));
+            context.send(context.self(Log.REPLICA), new Log.Checkpointed(position));
           }
         }
-        case Log.Lead(long reign) -> {
+        case Log.BecameLeader(long reign) -> {
           client.reign = reign;
           client.hasLeader = true;
         }
-        case Log.Follow(int leader) -> {
+        case Log.BecameFollower(int leader) -> {
           client.reign = 0;
           client.hasLeader = leader != Log.NOBODY;
         }
-        case Log.Fetch fetch -> client.fetch = fetch;
+        case Log.FetchSnapshot fetchSnapshot -> client.fetchSnapshot = fetchSnapshot;
         case Log.SkipTo(long position) -> {
           hasSkippedAGap |= client.hasGivenUp;
           client.state = new State(position, client.state.commands());
@@ -323,7 +327,7 @@ final class ForcedRestartChecks {
           (node, client) -> {
             if (!client.open) {
               actions.will("open at " + node, step -> open(node, step));
-            } else if (client.fetch != null && (client.givesUp || !waitsInVain(client))) {
+            } else if (client.fetchSnapshot != null && (client.givesUp || !waitsInVain(client))) {
               actions.will("copy at " + node, step -> copy(node, step));
             } else if (client.reign > 0 && commandsLeft > 0) {
               actions.may("propose at " + node, step -> propose(node, step));
@@ -334,8 +338,9 @@ final class ForcedRestartChecks {
     /** Such a copy is given up only after a while, or a calm run would do nothing else. */
     private boolean waitsInVain(Client client) {
       return occasion == Occasion.LOST_TABLES
-          && client.fetch != null
-          && running.get(client.fetch.from()).state.position() < client.fetch.atLeast();
+          && client.fetchSnapshot != null
+          && running.get(client.fetchSnapshot.from()).state.position()
+              < client.fetchSnapshot.atLeast();
     }
 
     private void open(int node, ModelContext step) {
@@ -346,13 +351,13 @@ final class ForcedRestartChecks {
 
     private void copy(int node, ModelContext step) {
       Client client = running.get(node);
-      Client source = running.get(client.fetch.from());
-      if (source != null && source.state.position() >= client.fetch.atLeast()) {
+      Client source = running.get(client.fetchSnapshot.from());
+      if (source != null && source.state.position() >= client.fetchSnapshot.atLeast()) {
         client.state = source.state;
       }
       client.hasGivenUp = waitsInVain(client);
       client.givesUp = false;
-      client.fetch = null;
+      client.fetchSnapshot = null;
       open(node, step);
     }
 
@@ -379,7 +384,8 @@ final class ForcedRestartChecks {
       step.setTimer(LOOK, OPERATOR_PATIENCE);
       running.values().forEach(client -> client.givesUp = waitsInVain(client));
       if (running.values().stream().allMatch(it -> it.givesUp)
-          && running.values().stream().anyMatch(it -> it.fetch.atLeast() > highestPosition())) {
+          && running.values().stream()
+              .anyMatch(it -> it.fetchSnapshot.atLeast() > highestPosition())) {
         chosen = chosen == Log.NOBODY ? step.choose(MEMBERS) : chosen;
         hasForced = true;
         send(chosen, new Log.ForceRestart(MEMBERS, highestPosition(), true), step);

@@ -30,7 +30,7 @@ final class ReplicaProcess implements Machine<Object> {
     CONNECT
   }
 
-  private final Replica replica = Replica.withoutOwner(Replicas.TINY);
+  private final Replica replica = Replica.withoutOwner(RaftPieces.TINY);
 
   /** The second process is off the network until a timer fires, so that it may come at any time. */
   private boolean connected;
@@ -86,9 +86,9 @@ final class ReplicaProcess implements Machine<Object> {
         if (to.node() == ORIGINAL) {
           actual.send(to.on(DUPLICATE), message);
         }
-      } else if (message instanceof Log.Fetch(int from, long atLeast) && from == ORIGINAL) {
+      } else if (message instanceof Log.FetchSnapshot(int from, long atLeast) && from == ORIGINAL) {
         int source = actual.chooseBoolean() ? DUPLICATE : ORIGINAL;
-        actual.send(actual.self(Log.CLIENT), new Log.Fetch(source, atLeast));
+        actual.send(actual.self(Log.CLIENT), new Log.FetchSnapshot(source, atLeast));
       } else {
         actual.send(to.on(actual.self().node()), message);
       }

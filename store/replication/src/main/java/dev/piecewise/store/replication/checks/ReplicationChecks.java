@@ -1,7 +1,7 @@
 package dev.piecewise.store.replication.checks;
 
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.Counterpart;
+import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Suite;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,8 +14,8 @@ public final class ReplicationChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            DeepChecks.all(),
-            ExhaustiveChecks.all(),
+            RaftRandomChecks.all(),
+            RaftExhaustiveChecks.all(),
             DamageChecks.all(),
             RetirementChecks.all(),
             DuplicateIdChecks.all(),
@@ -25,7 +25,7 @@ public final class ReplicationChecks implements Suite {
   }
 
   @Override
-  public List<Counterpart> counterparts() {
-    return List.of(RealLog.COUNTERPART);
+  public List<ModelImplementation> counterparts() {
+    return List.of(RealLogObserver.COUNTERPART);
   }
 }

@@ -13,9 +13,9 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.replication.LogId;
 import dev.piecewise.store.replication.Membership;
-import dev.piecewise.store.replication.Point;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicationSettings;
 import java.util.Collections;
@@ -37,7 +37,7 @@ final class RetirementChecks {
 
   private static final Bounds BOUNDS = Bounds.standard().duplicates(4).timers(60);
   private static final ReplicationSettings ONE_BY_ONE =
-      Replicas.TINY.with(
+      RaftPieces.TINY.with(
           new ReplicationSettings.Batching(
               1, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0));
 
@@ -70,7 +70,7 @@ final class RetirementChecks {
             .<Ref<?>>flatMap(node -> Stream.of(Log.CLIENT.at(node, NAME), Log.OWNER.at(node, NAME)))
             .toList();
     return Check.named(name)
-        .of(Logs.promising(Replicas.real(NAME, FOUNDERS, AWAY, ONE_BY_ONE)))
+        .of(LogPieces.promising(RaftPieces.real(NAME, FOUNDERS, AWAY, ONE_BY_ONE)))
         .within(Piece.model("mover").share(Mover::new, addresses))
         .faults(Faults.lossy());
   }
@@ -80,7 +80,7 @@ final class RetirementChecks {
         || !view.all(Replica.class).stream().allMatch(Replica::hasStarted)) {
       return false;
     }
-    List<Point> ends =
+    List<LogId> ends =
         FOUNDERS.stream()
             .map(node -> view.at(Log.REPLICA.at(node, NAME), Replica.class).last())
             .toList();
@@ -113,8 +113,8 @@ final class RetirementChecks {
     public void receive(Object message, Context context) {
       int node = context.self().node();
       switch (message) {
-        case Log.Lead(long reign) -> reigns.put(node, reign);
-        case Log.Follow _ -> endReign(node);
+        case Log.BecameLeader(long reign) -> reigns.put(node, reign);
+        case Log.BecameFollower _ -> endReign(node);
         case Log.MembersChanged _ -> moved = true;
         case Log.Closing() -> {
           endReign(node);

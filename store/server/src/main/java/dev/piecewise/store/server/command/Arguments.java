@@ -4,13 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 
-/** A request's words, read from left to right. A word that does not fit is a {@link Misuse}. */
+/**
+ * A request's words, read from left to right. A word that does not fit is a {@link InvalidCommand}.
+ */
 final class Arguments {
   private static final int MAX_QUOTED_BYTES = 128;
 
@@ -36,7 +38,7 @@ final class Arguments {
 
   Bytes word() {
     if (!hasMore()) {
-      throw Misuse.failing(Problems.SYNTAX);
+      throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
     return words.get(position++);
   }
@@ -65,14 +67,15 @@ final class Arguments {
   /** A word that has the same limit as a key. */
   Bytes shortWord(String what) {
     Bytes word = word();
-    if (word.length() > Limits.KEY_BYTES) {
-      throw Misuse.refusing(Reply.error(what + " is longer than 1 KiB"));
+    if (word.length() > RequestLimits.KEY_BYTES) {
+      throw InvalidCommand.refusing(RespReply.error(what + " is longer than 1 KiB"));
     }
     return word;
   }
 
   long integer() {
-    return Decimal.parse(word()).orElseThrow(() -> Misuse.failing(Problems.NOT_AN_INTEGER));
+    return Decimal.parse(word())
+        .orElseThrow(() -> InvalidCommand.failing(ErrorReplies.NOT_AN_INTEGER));
   }
 
   /** Reads items until no word is left. */
@@ -86,18 +89,18 @@ final class Arguments {
 
   void requireEnd() {
     if (hasMore()) {
-      throw Misuse.failing(Problems.SYNTAX);
+      throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
   }
 
-  Reply.Problem unknownCommand() {
+  RespReply.Problem unknownCommand() {
     var quoted = new StringBuilder();
     while (hasMore() && quoted.length() < MAX_QUOTED_BYTES) {
       String next = text(word());
       int room = MAX_QUOTED_BYTES - quoted.length();
       quoted.append('\'').append(next, 0, Math.min(next.length(), room)).append("' ");
     }
-    return Reply.error(
+    return RespReply.error(
         "unknown command '" + text(words.getFirst()) + "', with args beginning with: " + quoted);
   }
 }

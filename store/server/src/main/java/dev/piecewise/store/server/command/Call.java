@@ -1,27 +1,27 @@
 package dev.piecewise.store.server.command;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 
 /** One command from a client, reduced to what decides its order and its effect. */
-public sealed interface Call extends Parsed {
+public sealed interface Call extends ParsedRequest {
   /** Whether it is a TXN or a read, which need not wait for all earlier calls. */
   default boolean mayOverlap() {
     return this instanceof Concurrent || (this instanceof Data data && data.isRead());
   }
 
   /** GET, SET and their like: operations that run together. */
-  record Data(List<Op> ops, Shape shape) implements Call {
+  record Data(List<Op> ops, ReplyShape shape) implements Call {
     /**
      * Whether it only reads, so that outside MULTI it may overlap with TXN calls and other reads.
      */
     public boolean isRead() {
       for (Op op : ops) {
-        if (Meaning.mayWrite(op)) {
+        if (OpEvaluator.mayWrite(op)) {
           return false;
         }
       }
@@ -41,7 +41,7 @@ public sealed interface Call extends Parsed {
   record Watch(List<Bytes> keys) implements Call {}
 
   /** A WATCH that is too large to be read. The next EXEC must not run without it. */
-  record RefusedWatch(Reply.Problem problem) implements Call {}
+  record RefusedWatch(RespReply.Problem problem) implements Call {}
 
   enum Control implements Call {
     MULTI,
@@ -51,11 +51,11 @@ public sealed interface Call extends Parsed {
   }
 
   /** A command that needs no store, such as PING. */
-  record Local(Reply reply) implements Call {}
+  record Local(RespReply reply) implements Call {}
 
   /** A command with a bad argument. Redis finds that out when it runs, so MULTI queues it. */
-  record Failing(Reply.Problem problem) implements Call {}
+  record Failing(RespReply.Problem problem) implements Call {}
 
   /** A command that is unknown, too large, or has too few or too many arguments. */
-  record Refused(Reply.Problem problem) implements Call {}
+  record Refused(RespReply.Problem problem) implements Call {}
 }

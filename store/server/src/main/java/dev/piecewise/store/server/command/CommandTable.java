@@ -1,19 +1,19 @@
 package dev.piecewise.store.server.command;
 
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.NONE;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.READS_ALL;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.READS_ONE;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.WRITES_ALL;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.WRITES_ONE;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.WRITES_OTHERS;
+import static dev.piecewise.store.server.command.CommandDefinition.Keys.WRITES_PAIRS;
 import static dev.piecewise.store.server.command.DataCommands.decrement;
 import static dev.piecewise.store.server.command.DataCommands.eachKey;
 import static dev.piecewise.store.server.command.DataCommands.increment;
-import static dev.piecewise.store.server.command.Signature.Keys.NONE;
-import static dev.piecewise.store.server.command.Signature.Keys.READS_ALL;
-import static dev.piecewise.store.server.command.Signature.Keys.READS_ONE;
-import static dev.piecewise.store.server.command.Signature.Keys.WRITES_ALL;
-import static dev.piecewise.store.server.command.Signature.Keys.WRITES_ONE;
-import static dev.piecewise.store.server.command.Signature.Keys.WRITES_OTHERS;
-import static dev.piecewise.store.server.command.Signature.Keys.WRITES_PAIRS;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +22,8 @@ import java.util.function.Predicate;
 
 /** Every command that a node understands. Safe to share between threads. */
 public final class CommandTable {
-  private final Map<String, Signature> signatures = new LinkedHashMap<>();
-  private final Catalogue catalogue;
+  private final Map<String, CommandDefinition> signatures = new LinkedHashMap<>();
+  private final CommandInfo commandInfo;
 
   /** A table that takes nobody for an operator. */
   public CommandTable(boolean allowFlush) {
@@ -31,17 +31,17 @@ public final class CommandTable {
   }
 
   public CommandTable(boolean allowFlush, Predicate<Bytes> isOperatorToken) {
-    add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, Shape.FIRST_VALUE));
-    add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, Shape.ALL_VALUES));
-    add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, Shape.SUM));
-    add("type", 2, READS_ONE, in -> eachKey(in, Op.Exists::new, Shape.TYPE_NAME));
-    add("strlen", 2, READS_ONE, in -> eachKey(in, Op.Length::new, Shape.SUM));
+    add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, ReplyShape.FIRST_VALUE));
+    add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, ReplyShape.ALL_VALUES));
+    add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, ReplyShape.SUM));
+    add("type", 2, READS_ONE, in -> eachKey(in, Op.Exists::new, ReplyShape.TYPE_NAME));
+    add("strlen", 2, READS_ONE, in -> eachKey(in, Op.Length::new, ReplyShape.SUM));
     add("set", -3, WRITES_ONE, DataCommands::set);
     add("setnx", 3, WRITES_ONE, DataCommands::setIfAbsent);
     add("getset", 3, WRITES_ONE, DataCommands::getAndSet);
     add("getdel", 2, WRITES_ONE, DataCommands::getAndDelete);
-    add("del", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, Shape.SUM));
-    add("unlink", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, Shape.SUM));
+    add("del", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, ReplyShape.SUM));
+    add("unlink", -2, WRITES_ALL, in -> eachKey(in, Op.Delete::new, ReplyShape.SUM));
     add("append", 3, WRITES_ONE, DataCommands::append);
     add("incr", 2, WRITES_ONE, in -> increment(in.key(), 1));
     add("incrby", 3, WRITES_ONE, in -> increment(in.key(), in.integer()));
@@ -64,7 +64,7 @@ public final class CommandTable {
 
     add("ping", -1, NONE, SessionCommands::ping);
     add("echo", 2, NONE, SessionCommands::echo);
-    add("quit", -1, NONE, _ -> new Parsed.Goodbye(Reply.OK));
+    add("quit", -1, NONE, _ -> new ParsedRequest.Goodbye(RespReply.OK));
     add("hello", -1, NONE, in -> SessionCommands.hello(in, isOperatorToken));
     add("auth", -2, NONE, in -> SessionCommands.auth(in, isOperatorToken));
     add("select", 2, NONE, SessionCommands::select);
@@ -72,42 +72,45 @@ public final class CommandTable {
     add("info", -1, NONE, SessionCommands::info);
     add("command", -1, NONE, this::describe);
     add("config", -3, NONE, SessionCommands::config);
-    add("piecewise", -2, NONE, in -> new Parsed.Admin(in.each(Arguments::word)));
-    catalogue = new Catalogue(signatures.values());
+    add("piecewise", -2, NONE, in -> new ParsedRequest.Admin(in.each(Arguments::word)));
+    commandInfo = new CommandInfo(signatures.values());
   }
 
   /** Never fails: a request that makes no sense becomes a call that is answered with an error. */
-  public Parsed parse(List<Bytes> words) {
+  public ParsedRequest parse(List<Bytes> words) {
     var in = new Arguments(words);
-    Signature signature = signatures.get(in.name());
-    if (signature == null) {
+    CommandDefinition commandDefinition = signatures.get(in.name());
+    if (commandDefinition == null) {
       return new Call.Refused(in.unknownCommand());
     }
-    if (!signature.admits(words.size())) {
-      return new Call.Refused(Problems.wrongArity(signature.name()));
+    if (!commandDefinition.admits(words.size())) {
+      return new Call.Refused(ErrorReplies.wrongArity(commandDefinition.name()));
     }
     try {
-      return signature.parser().apply(in);
-    } catch (Misuse misuse) {
-      return misuse.call() instanceof Call.Refused(Reply.Problem problem)
+      return commandDefinition.parser().apply(in);
+    } catch (InvalidCommand invalidCommand) {
+      return invalidCommand.call() instanceof Call.Refused(RespReply.Problem problem)
           ? refuse(words.getFirst(), problem)
-          : misuse.call();
+          : invalidCommand.call();
     }
   }
 
   /** What takes the place of a command that is refused. */
-  public static Call refuse(Bytes name, Reply.Problem problem) {
+  public static Call refuse(Bytes name, RespReply.Problem problem) {
     return Arguments.text(name).equalsIgnoreCase("watch")
         ? new Call.RefusedWatch(problem)
         : new Call.Refused(problem);
   }
 
   private void add(
-      String name, int arity, Signature.Keys keys, Function<Arguments, Parsed> parser) {
-    signatures.put(name, new Signature(name, arity, keys, parser));
+      String name,
+      int arity,
+      CommandDefinition.Keys keys,
+      Function<Arguments, ParsedRequest> parser) {
+    signatures.put(name, new CommandDefinition(name, arity, keys, parser));
   }
 
   private Call describe(Arguments in) {
-    return new Call.Local(catalogue.answer(in));
+    return new Call.Local(commandInfo.answer(in));
   }
 }

@@ -10,8 +10,8 @@ final class DataCommands {
   private DataCommands() {}
 
   /** A command that does the same to each of its keys. */
-  static Call eachKey(Arguments in, Function<Bytes, Op> op, Shape shape) {
-    return new Call.Data(Limits.within(in.each(rest -> op.apply(rest.key()))), shape);
+  static Call eachKey(Arguments in, Function<Bytes, Op> op, ReplyShape replyShape) {
+    return new Call.Data(RequestLimits.within(in.each(rest -> op.apply(rest.key()))), replyShape);
   }
 
   static Call set(Arguments in) {
@@ -27,12 +27,13 @@ final class DataCommands {
         case "get" -> get = true;
         // No key has a time to live, so there is none to lose.
         case "keepttl" -> {}
-        case "ex", "px", "exat", "pxat" -> throw Misuse.failing("keys do not expire in Piecewise");
-        default -> throw Misuse.failing(Problems.SYNTAX);
+        case "ex", "px", "exat", "pxat" ->
+            throw InvalidCommand.failing("keys do not expire in Piecewise");
+        default -> throw InvalidCommand.failing(ErrorReplies.SYNTAX);
       }
     }
     if (ifAbsent && ifPresent) {
-      throw Misuse.failing(Problems.SYNTAX);
+      throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
     Op write =
         ifAbsent
@@ -40,11 +41,11 @@ final class DataCommands {
             : ifPresent ? new Op.SetIfPresent(key, value) : new Op.Set(key, value);
     return get
         ? afterGet(write)
-        : one(write, ifAbsent || ifPresent ? Shape.OK_IF_WRITTEN : Shape.OK);
+        : one(write, ifAbsent || ifPresent ? ReplyShape.OK_IF_WRITTEN : ReplyShape.OK);
   }
 
   static Call setIfAbsent(Arguments in) {
-    return one(new Op.SetIfAbsent(in.key(), in.word()), Shape.SUM);
+    return one(new Op.SetIfAbsent(in.key(), in.word()), ReplyShape.SUM);
   }
 
   static Call getAndSet(Arguments in) {
@@ -56,22 +57,22 @@ final class DataCommands {
   }
 
   static Call append(Arguments in) {
-    return one(new Op.Append(in.key(), in.word()), Shape.SUM);
+    return one(new Op.Append(in.key(), in.word()), ReplyShape.SUM);
   }
 
   static Call increment(Bytes key, long delta) {
-    return one(new Op.Increment(key, delta), Shape.SUM);
+    return one(new Op.Increment(key, delta), ReplyShape.SUM);
   }
 
   static Call decrement(Bytes key, long delta) {
     if (delta == Long.MIN_VALUE) {
-      throw Misuse.failing("decrement would overflow");
+      throw InvalidCommand.failing("decrement would overflow");
     }
     return increment(key, -delta);
   }
 
   static Call setAll(Arguments in) {
-    return new Call.Data(List.copyOf(pairs(in, "mset")), Shape.OK);
+    return new Call.Data(List.copyOf(pairs(in, "mset")), ReplyShape.OK);
   }
 
   static Call setAllIfAbsent(Arguments in) {
@@ -80,16 +81,16 @@ final class DataCommands {
 
   private static List<Op.Set> pairs(Arguments in, String command) {
     if (in.left() % 2 != 0) {
-      throw Misuse.failing(Problems.wrongArity(command));
+      throw InvalidCommand.failing(ErrorReplies.wrongArity(command));
     }
-    return Limits.within(in.each(rest -> new Op.Set(rest.key(), rest.word())));
+    return RequestLimits.within(in.each(rest -> new Op.Set(rest.key(), rest.word())));
   }
 
-  private static Call one(Op op, Shape shape) {
-    return new Call.Data(List.of(op), shape);
+  private static Call one(Op op, ReplyShape replyShape) {
+    return new Call.Data(List.of(op), replyShape);
   }
 
   private static Call afterGet(Op write) {
-    return new Call.Data(List.of(new Op.Get(write.key()), write), Shape.FIRST_VALUE);
+    return new Call.Data(List.of(new Op.Get(write.key()), write), ReplyShape.FIRST_VALUE);
   }
 }

@@ -24,10 +24,10 @@ final class KeyspaceCommands {
         case "count" -> count = in.integer();
         case "match" -> match = new Glob(in.shortWord("pattern"));
         case "type" -> strings = in.name().equals("string");
-        default -> throw Misuse.failing(Problems.SYNTAX);
+        default -> throw InvalidCommand.failing(ErrorReplies.SYNTAX);
       }
       if (count < 1) {
-        throw Misuse.failing(Problems.SYNTAX);
+        throw InvalidCommand.failing(ErrorReplies.SYNTAX);
       }
     }
     long most =
@@ -46,7 +46,7 @@ final class KeyspaceCommands {
     }
     in.requireEnd();
     if (!allowed) {
-      throw Misuse.failing("FLUSHALL needs a cluster that was started with --allow-flush");
+      throw InvalidCommand.failing("FLUSHALL needs a cluster that was started with --allow-flush");
     }
     return new Call.Keyspace(new Command.Flush(), Glob.EVERYTHING);
   }
@@ -55,7 +55,7 @@ final class KeyspaceCommands {
     try {
       return Long.parseUnsignedLong(text);
     } catch (NumberFormatException _) {
-      throw Misuse.failing("invalid cursor");
+      throw InvalidCommand.failing("invalid cursor");
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.server.command.SessionRequest.Label;
 import dev.piecewise.store.server.command.SessionRequest.User;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,26 +13,26 @@ import java.util.function.Predicate;
 
 /** The commands that need no store. Every error is found here, so none can fail inside EXEC. */
 final class SessionCommands {
-  private static final Call OK = new Call.Local(Reply.OK);
-  private static final Call PONG = new Call.Local(new Reply.Status("PONG"));
+  private static final Call OK = new Call.Local(RespReply.OK);
+  private static final Call PONG = new Call.Local(new RespReply.Status("PONG"));
   private static final int MAX_INFO_SECTIONS = 32;
 
   private SessionCommands() {}
 
   static Call ping(Arguments in) {
     if (in.left() > 1) {
-      throw Misuse.failing(Problems.wrongArity("ping"));
+      throw InvalidCommand.failing(ErrorReplies.wrongArity("ping"));
     }
     return in.hasMore() ? echo(in) : PONG;
   }
 
   static Call echo(Arguments in) {
-    return new Call.Local(new Reply.Bulk(in.word()));
+    return new Call.Local(new RespReply.Bulk(in.word()));
   }
 
   static Call select(Arguments in) {
     if (in.integer() != 0) {
-      throw Misuse.failing("DB index is out of range");
+      throw InvalidCommand.failing("DB index is out of range");
     }
     return OK;
   }
@@ -40,12 +40,12 @@ final class SessionCommands {
   /** Answers as a Redis does whose default user has no password. */
   static Call auth(Arguments in, Predicate<Bytes> isOperatorToken) {
     if (in.left() == 1) {
-      throw Misuse.failing(
+      throw InvalidCommand.failing(
           "AUTH <password> called without any password configured for the default user. Are you"
               + " sure your configuration is correct?");
     }
     if (in.left() > 2) {
-      throw Misuse.failing(Problems.SYNTAX);
+      throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
     return new Call.Local(new SessionRequest.LogIn(logIn(in, isOperatorToken)));
   }
@@ -61,7 +61,7 @@ final class SessionCommands {
       } else if (option.equals("setname") && in.hasMore()) {
         name = Optional.of(label(in));
       } else {
-        throw Misuse.failing("Syntax error in HELLO option '" + in.latest() + "'");
+        throw InvalidCommand.failing("Syntax error in HELLO option '" + in.latest() + "'");
       }
     }
     return new Call.Local(new SessionRequest.Hello(protocol, name, user));
@@ -77,7 +77,7 @@ final class SessionCommands {
           default -> throw unknownSubcommand(in, "CLIENT");
         };
     if (in.left() != expected) {
-      throw Misuse.refusing(Problems.wrongArity("client|" + subcommand));
+      throw InvalidCommand.refusing(ErrorReplies.wrongArity("client|" + subcommand));
     }
     return new Call.Local(
         switch (subcommand) {
@@ -91,7 +91,7 @@ final class SessionCommands {
 
   static Call info(Arguments in) {
     if (in.left() > MAX_INFO_SECTIONS) {
-      throw Misuse.failing(Problems.SYNTAX);
+      throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
     return new Call.Local(new SessionRequest.Info(in.each(Arguments::name)));
   }
@@ -101,19 +101,19 @@ final class SessionCommands {
     if (!in.name().equals("get")) {
       throw unknownSubcommand(in, "CONFIG");
     }
-    var settings = new ArrayList<Reply>();
+    var settings = new ArrayList<RespReply>();
     for (String name : new TreeSet<>(in.each(Arguments::name))) {
       if (name.equals("save") || name.equals("appendonly")) {
-        settings.add(Reply.bulk(name));
-        settings.add(Reply.bulk(name.equals("save") ? "" : "yes"));
+        settings.add(RespReply.bulk(name));
+        settings.add(RespReply.bulk(name.equals("save") ? "" : "yes"));
       }
     }
-    return new Call.Local(new Reply.Pairs(List.copyOf(settings)));
+    return new Call.Local(new RespReply.Pairs(List.copyOf(settings)));
   }
 
-  static Misuse unknownSubcommand(Arguments in, String command) {
-    return Misuse.refusing(
-        Reply.error("unknown subcommand '" + in.latest() + "'. Try " + command + " HELP."));
+  static InvalidCommand unknownSubcommand(Arguments in, String command) {
+    return InvalidCommand.refusing(
+        RespReply.error("unknown subcommand '" + in.latest() + "'. Try " + command + " HELP."));
   }
 
   private static User logIn(Arguments in, Predicate<Bytes> isOperatorToken) {
@@ -124,17 +124,17 @@ final class SessionCommands {
     } else if (user.equals("operator") && isOperatorToken.test(password)) {
       return User.OPERATOR;
     }
-    throw Misuse.failing(
-        new Reply.Problem("WRONGPASS invalid username-password pair or user is disabled."));
+    throw InvalidCommand.failing(
+        new RespReply.Problem("WRONGPASS invalid username-password pair or user is disabled."));
   }
 
   private static int protocol(Bytes word) {
     long version =
         Decimal.parse(word)
             .orElseThrow(
-                () -> Misuse.failing("Protocol version is not an integer or out of range"));
+                () -> InvalidCommand.failing("Protocol version is not an integer or out of range"));
     if (version != 2 && version != 3) {
-      throw Misuse.failing(new Reply.Problem("NOPROTO unsupported protocol version"));
+      throw InvalidCommand.failing(new RespReply.Problem("NOPROTO unsupported protocol version"));
     }
     return (int) version;
   }
@@ -143,14 +143,15 @@ final class SessionCommands {
     return switch (in.name()) {
       case "lib-name" -> Label.LIBRARY_NAME;
       case "lib-ver" -> Label.LIBRARY_VERSION;
-      default -> throw Misuse.failing("Unrecognized option '" + in.latest() + "'");
+      default -> throw InvalidCommand.failing("Unrecognized option '" + in.latest() + "'");
     };
   }
 
   private static String label(Arguments in) {
     String text = in.shortWord("name").utf8();
     if (!text.chars().allMatch(each -> each > ' ' && each <= '~')) {
-      throw Misuse.failing("Client names cannot contain spaces, newlines or special characters.");
+      throw InvalidCommand.failing(
+          "Client names cannot contain spaces, newlines or special characters.");
     }
     return text;
   }

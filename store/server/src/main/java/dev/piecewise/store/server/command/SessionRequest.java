@@ -1,6 +1,6 @@
 package dev.piecewise.store.server.command;
 
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,7 +9,7 @@ import java.util.Optional;
  * and is carried out as that reply is written. So it happens in order, and inside MULTI only if the
  * transaction commits, though the connection knows nothing of it.
  */
-public sealed interface SessionRequest extends Reply.Deferred {
+public sealed interface SessionRequest extends RespReply.Deferred {
   record Hello(Optional<Integer> protocol, Optional<String> name, Optional<User> user)
       implements SessionRequest {
     @Override

@@ -14,9 +14,9 @@ final class TransactionCommands {
     // The greatest number stands for no deadline, and a client that gives one must not get that.
     long none = Command.RunOnce.NO_DEADLINE;
     long untilMillis = in.accept("until") ? Math.min(in.integer(), none - 1) : none;
-    List<Op> ops = Limits.within(in.each(TransactionCommands::op));
+    List<Op> ops = RequestLimits.within(in.each(TransactionCommands::op));
     if (ops.isEmpty()) {
-      throw Misuse.failing("TXN needs at least one op");
+      throw InvalidCommand.failing("TXN needs at least one op");
     }
     return new Call.Concurrent(new Command.RunOnce(id, untilMillis, ops));
   }
@@ -33,7 +33,7 @@ final class TransactionCommands {
       case "addmin" -> new Op.Add(in.key(), in.integer(), in.integer());
       case "ifeq" -> new Op.IfEquals(in.key(), in.word());
       case "ifabsent" -> new Op.IfAbsent(in.key());
-      default -> throw Misuse.failing("unknown TXN op '" + in.latest() + "'");
+      default -> throw InvalidCommand.failing("unknown TXN op '" + in.latest() + "'");
     };
   }
 }

@@ -4,13 +4,13 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.server.command.Answers;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.Problems;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.command.ResultReplies;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ final class ConcurrentCalls {
     List<Pending> sharers = List.of();
 
     /** Null until it has its answer. */
-    Reply reply;
+    RespReply respReply;
 
     /** Whether its answer was once too large to wait for earlier replies. */
     boolean large;
@@ -52,7 +52,7 @@ final class ConcurrentCalls {
   record Request(long tag, Command command) {}
 
   private final ConnectionSettings settings;
-  private final Outbox outbox;
+  private final ReplyQueue replyQueue;
   private final Map<Long, Pending> byTag = new HashMap<>();
 
   /** The calls on each key that have no answer yet, in the order in which they were sent. */
@@ -73,9 +73,9 @@ final class ConcurrentCalls {
   /** The weight of the replies to reads that wait for earlier replies. */
   private long heldBytes;
 
-  ConcurrentCalls(ConnectionSettings settings, Outbox outbox) {
+  ConcurrentCalls(ConnectionSettings settings, ReplyQueue replyQueue) {
     this.settings = settings;
-    this.outbox = outbox;
+    this.replyQueue = replyQueue;
     readWindow = Math.min(FIRST_READ_WINDOW, settings.concurrentReads());
   }
 
@@ -115,17 +115,17 @@ final class ConcurrentCalls {
   }
 
   /** Takes an answer, and passes on every reply that it was holding up. */
-  void finish(long tag, Answer answer, Context context) {
+  void finish(long tag, CommandResult commandResult, Context context) {
     Pending asked = byTag.get(tag);
     Require.ofSender(
         asked != null
-            && asked.reply == null
+            && asked.respReply == null
             && (asked.call instanceof Call.Concurrent || !asked.sharers.isEmpty()),
         "a request is answered once");
     if (asked.call instanceof Call.Concurrent) {
-      settle(asked, Answers.ofTransaction(answer));
+      settle(asked, ResultReplies.ofTransaction(commandResult));
     } else {
-      finishRead(asked, answer, context);
+      finishRead(asked, commandResult, context);
     }
     if (first == next) {
       // Starting over makes idle connections alike, whatever they did before.
@@ -134,16 +134,17 @@ final class ConcurrentCalls {
     }
   }
 
-  private void finishRead(Pending asked, Answer answer, Context context) {
+  private void finishRead(Pending asked, CommandResult commandResult, Context context) {
     List<Pending> sharers = asked.sharers;
     asked.sharers = List.of();
     openReads--;
     for (Pending read : sharers) {
-      Reply reply = replyTo((Call.Data) read.call, answer);
-      long weight = Reply.weight(reply);
+      RespReply respReply = replyTo((Call.Data) read.call, commandResult);
+      long weight = RespReply.weight(respReply);
       read.large = heldBytes + weight > settings.replyBytes() && read.tag != first;
-      if (!outbox.hasRoom() || read.large) {
-        context.mark(outbox.hasRoom() ? "dropped an early answer" : "dropped an answer for room");
+      if (!replyQueue.hasRoom() || read.large) {
+        context.mark(
+            replyQueue.hasRoom() ? "dropped an early answer" : "dropped an answer for room");
         candidates.add(read.tag);
         return;
       }
@@ -154,15 +155,15 @@ final class ConcurrentCalls {
       int widest = Math.min(readWindow + 1, settings.concurrentReads());
       readWindow = Math.clamp(settings.replyBytes() / weight, 1, widest);
       heldBytes += weight;
-      settle(read, reply);
+      settle(read, respReply);
     }
   }
 
-  private static Reply replyTo(Call.Data read, Answer answer) {
-    return switch (answer) {
-      case Answer.Committed(List<Result> results) -> read.shape().of(results);
-      case Answer.Declined declined -> Problems.of(declined.why());
-      default -> Answers.unsettled(answer);
+  private static RespReply replyTo(Call.Data read, CommandResult commandResult) {
+    return switch (commandResult) {
+      case CommandResult.Committed(List<OpResult> results) -> read.shape().of(results);
+      case CommandResult.Declined declined -> ErrorReplies.of(declined.why());
+      default -> ResultReplies.unsettled(commandResult);
     };
   }
 
@@ -178,8 +179,8 @@ final class ConcurrentCalls {
     return pending.tag;
   }
 
-  private void settle(Pending answered, Reply reply) {
-    answered.reply = reply;
+  private void settle(Pending answered, RespReply respReply) {
+    answered.respReply = respReply;
     for (Op op : opsOf(answered)) {
       List<Pending> queue = byKey.get(op.key());
       int place = queue == null ? -1 : queue.indexOf(answered);
@@ -192,10 +193,10 @@ final class ConcurrentCalls {
         }
       }
     }
-    while (first < next && byTag.get(first).reply != null) {
+    while (first < next && byTag.get(first).respReply != null) {
       Pending oldest = byTag.remove(first++);
-      heldBytes -= oldest.call instanceof Call.Data ? Reply.weight(oldest.reply) : 0;
-      outbox.add(oldest.reply);
+      heldBytes -= oldest.call instanceof Call.Data ? RespReply.weight(oldest.respReply) : 0;
+      replyQueue.add(oldest.respReply);
     }
   }
 

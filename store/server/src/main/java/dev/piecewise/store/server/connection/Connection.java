@@ -7,29 +7,29 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.store.Answer;
 import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.Problems;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Runs one client's calls against a coordinator. Requests that are open together take effect in any
- * order, so at any time there is either one {@link Job} or a run of {@link ConcurrentCalls}, and
- * never both.
+ * order, so at any time there is either one {@link ConnectionJob} or a run of {@link
+ * ConcurrentCalls}, and never both.
  *
- * <p>Serves {@link Line#CONNECTION} and {@link Store#CLIENT}.
+ * <p>Serves {@link SocketProtocol#CONNECTION} and {@link Store#CLIENT}.
  */
 public final class Connection implements Machine<Object> {
   private static final long JOB_TAG = -1;
 
   private final Ref<Store.Request> coordinator;
   private final ConnectionSettings settings;
-  private final Outbox outbox;
+  private final ReplyQueue replyQueue;
 
   /** The calls that have not begun. The socket bounds how many there are. */
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
@@ -38,19 +38,21 @@ public final class Connection implements Machine<Object> {
   private final Watches watches = new Watches();
 
   /** Null outside MULTI. */
-  private Multi multi;
+  private MultiQueue multiQueue;
 
   /** Null when there is none. */
-  private Job job;
+  private ConnectionJob connectionJob;
 
   private boolean jobAwaitsAnswer;
 
   public Connection(
-      Ref<Line.Output> socket, Ref<Store.Request> coordinator, ConnectionSettings settings) {
+      Ref<SocketProtocol.Output> socket,
+      Ref<Store.Request> coordinator,
+      ConnectionSettings settings) {
     this.coordinator = coordinator;
     this.settings = settings;
-    this.outbox = new Outbox(socket, settings.replyBytes());
-    this.concurrent = new ConcurrentCalls(settings, outbox);
+    this.replyQueue = new ReplyQueue(socket, settings.replyBytes());
+    this.concurrent = new ConcurrentCalls(settings, replyQueue);
   }
 
   /** The weight of the replies that wait here for earlier ones. */
@@ -61,37 +63,37 @@ public final class Connection implements Machine<Object> {
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
-      case Line.Calls(List<Call> calls) -> waiting.addAll(calls);
-      case Line.Room _ -> outbox.gotRoom();
-      case Store.Reply(long tag, Answer answer) when tag != JOB_TAG ->
-          concurrent.finish(tag, answer, context);
-      case Store.Reply(_, Answer answer) -> {
+      case SocketProtocol.Calls(List<Call> calls) -> waiting.addAll(calls);
+      case SocketProtocol.Room _ -> replyQueue.gotRoom();
+      case Store.Reply(long tag, CommandResult commandResult) when tag != JOB_TAG ->
+          concurrent.finish(tag, commandResult, context);
+      case Store.Reply(_, CommandResult commandResult) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
-        settle(answer);
-        if (job != null) {
+        settle(commandResult);
+        if (connectionJob != null) {
           context.mark(
-              answer instanceof Answer.Declined
+              commandResult instanceof CommandResult.Declined
                   ? "went on after a decline"
                   : "went on with a part of a batch");
         }
       }
       default -> throw new UnexpectedInput("a connection takes calls, room and answers");
     }
-    while (outbox.hasRoom() && !jobAwaitsAnswer && (job != null || mayBeginNext())) {
-      if (job != null) {
+    while (replyQueue.hasRoom() && !jobAwaitsAnswer && (connectionJob != null || mayBeginNext())) {
+      if (connectionJob != null) {
         pursueJob(context);
-      } else if (multi != null) {
+      } else if (multiQueue != null) {
         beginInsideMulti(waiting.removeFirst());
       } else {
         begin(waiting.removeFirst(), context);
       }
     }
     ConcurrentCalls.Request read;
-    while (outbox.hasRoom() && (read = concurrent.nextRead()) != null) {
+    while (replyQueue.hasRoom() && (read = concurrent.nextRead()) != null) {
       ask(read.tag(), read.command(), true, context);
     }
-    outbox.flush(context);
+    replyQueue.flush(context);
   }
 
   private boolean mayBeginNext() {
@@ -106,72 +108,74 @@ public final class Connection implements Machine<Object> {
         ask(request.tag(), request.command(), false, context);
       }
       case Call.Data data when data.isRead() -> concurrent.addRead(data);
-      case Call.Data data -> job = new Batch(data, waiting, settings);
-      case Call.SetAllIfAbsent all -> job = new SingleJobs.SetAllIfAbsent(all);
-      case Call.Keyspace keyspace -> job = new SingleJobs.Keyspace(keyspace);
+      case Call.Data data -> connectionJob = new PipelineBatch(data, waiting, settings);
+      case Call.SetAllIfAbsent all -> connectionJob = new SingleCallJobs.SetAllIfAbsent(all);
+      case Call.Keyspace keyspace -> connectionJob = new SingleCallJobs.Keyspace(keyspace);
       case Call.Watch(List<Bytes> keys) ->
           watches
               .watch(keys)
-              .ifPresentOrElse(next -> job = next, () -> outbox.add(Watches.TOO_MANY));
-      case Call.RefusedWatch(Reply.Problem problem) -> {
+              .ifPresentOrElse(
+                  next -> connectionJob = next, () -> replyQueue.add(Watches.TOO_MANY));
+      case Call.RefusedWatch(RespReply.Problem problem) -> {
         watches.refused(problem);
-        outbox.add(problem);
+        replyQueue.add(problem);
       }
-      case Call.Control control -> outbox.add(controlOutsideMulti(control));
-      case Call.Local(Reply reply) -> outbox.add(reply);
-      case Call.Failing(Reply.Problem problem) -> outbox.add(problem);
-      case Call.Refused(Reply.Problem problem) -> outbox.add(problem);
+      case Call.Control control -> replyQueue.add(controlOutsideMulti(control));
+      case Call.Local(RespReply respReply) -> replyQueue.add(respReply);
+      case Call.Failing(RespReply.Problem problem) -> replyQueue.add(problem);
+      case Call.Refused(RespReply.Problem problem) -> replyQueue.add(problem);
     }
   }
 
-  private Reply controlOutsideMulti(Call.Control control) {
+  private RespReply controlOutsideMulti(Call.Control control) {
     return switch (control) {
       case MULTI -> {
-        multi = new Multi();
-        yield Reply.OK;
+        multiQueue = new MultiQueue();
+        yield RespReply.OK;
       }
       case UNWATCH -> {
         watches.clear();
-        yield Reply.OK;
+        yield RespReply.OK;
       }
-      case EXEC -> Problems.EXEC_ALONE;
-      case DISCARD -> Problems.DISCARD_ALONE;
+      case EXEC -> ErrorReplies.EXEC_ALONE;
+      case DISCARD -> ErrorReplies.DISCARD_ALONE;
     };
   }
 
   private void beginInsideMulti(Call call) {
     if (call != Call.Control.EXEC && call != Call.Control.DISCARD) {
-      outbox.add(multi.queue(call));
+      replyQueue.add(multiQueue.queue(call));
       return;
     }
-    Optional<Reply> failedWatch = watches.failure();
+    Optional<RespReply> failedWatch = watches.failure();
     if (call == Call.Control.DISCARD) {
-      outbox.add(Reply.OK);
-    } else if (multi.isDoomed()) {
-      outbox.add(Problems.EARLIER_ERRORS);
+      replyQueue.add(RespReply.OK);
+    } else if (multiQueue.isDoomed()) {
+      replyQueue.add(ErrorReplies.EARLIER_ERRORS);
     } else if (failedWatch.isPresent()) {
-      outbox.add(failedWatch.get());
+      replyQueue.add(failedWatch.get());
     } else {
-      job = new Exec(watches.conditions(), multi.calls(), settings.spareGuesses());
+      connectionJob =
+          new ExecJob(watches.conditions(), multiQueue.calls(), settings.spareGuesses());
     }
-    multi = null;
+    multiQueue = null;
     watches.clear();
   }
 
   private void pursueJob(Context context) {
-    Command request = job.request();
+    Command request = connectionJob.request();
     if (request instanceof Command.Run(List<Op> ops) && ops.isEmpty()) {
-      settle(new Answer.Committed(List.of()));
+      settle(new CommandResult.Committed(List.of()));
     } else {
       jobAwaitsAnswer = true;
       ask(JOB_TAG, request, true, context);
     }
   }
 
-  private void settle(Answer answer) {
-    job.take(answer).forEach(outbox::add);
-    if (!job.goesOn()) {
-      job = null;
+  private void settle(CommandResult commandResult) {
+    connectionJob.take(commandResult).forEach(replyQueue::add);
+    if (!connectionJob.goesOn()) {
+      connectionJob = null;
     }
   }
 

@@ -2,12 +2,12 @@ package dev.piecewise.store.server.connection;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Result;
-import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.server.command.Limits;
-import dev.piecewise.store.server.command.Problems;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,7 +18,7 @@ import java.util.TreeSet;
  * watch, so it outlives their leaders.
  */
 final class Watches {
-  static final Reply.Problem TOO_MANY = Reply.error("cannot watch more than 1000 keys");
+  static final RespReply.Problem TOO_MANY = RespReply.error("cannot watch more than 1000 keys");
 
   private final TreeMap<Bytes, Long> versions = new TreeMap<>();
 
@@ -26,14 +26,14 @@ final class Watches {
   private final TreeSet<Bytes> unread = new TreeSet<>();
 
   /** Why a WATCH was refused for its size, or null if none was. */
-  private Reply.Problem refusal;
+  private RespReply.Problem refusal;
 
   /** The job for a WATCH, or empty if it would watch too many keys. */
-  Optional<Job> watch(List<Bytes> keys) {
+  Optional<ConnectionJob> watch(List<Bytes> keys) {
     // A key that is watched already keeps its first version.
     List<Bytes> fresh = keys.stream().filter(key -> !versions.containsKey(key)).distinct().toList();
     long added = fresh.stream().filter(key -> !unread.contains(key)).count();
-    if (versions.size() + unread.size() + added > Limits.TRANSACTION_KEYS) {
+    if (versions.size() + unread.size() + added > RequestLimits.TRANSACTION_KEYS) {
       refused(TOO_MANY);
       return Optional.empty();
     }
@@ -41,16 +41,16 @@ final class Watches {
     return Optional.of(new Reading(this, fresh));
   }
 
-  void refused(Reply.Problem why) {
+  void refused(RespReply.Problem why) {
     refusal = why;
   }
 
   /** What EXEC must answer without running, because a WATCH failed. */
-  Optional<Reply> failure() {
+  Optional<RespReply> failure() {
     if (refusal != null) {
-      return Optional.of(Problems.aborted(refusal));
+      return Optional.of(ErrorReplies.aborted(refusal));
     }
-    return unread.isEmpty() ? Optional.empty() : Optional.of(Problems.TRY_AGAIN);
+    return unread.isEmpty() ? Optional.empty() : Optional.of(ErrorReplies.TRY_AGAIN);
   }
 
   /** Conditions that hold only if no watched key was touched. */
@@ -66,22 +66,22 @@ final class Watches {
     refusal = null;
   }
 
-  private record Reading(Watches watches, List<Bytes> keys) implements Job {
+  private record Reading(Watches watches, List<Bytes> keys) implements ConnectionJob {
     @Override
     public Command request() {
       return new Command.Run(keys.stream().<Op>map(Op.Version::new).toList());
     }
 
     @Override
-    public List<Reply> take(Answer answer) {
-      if (!(answer instanceof Answer.Committed(List<Result> results))) {
-        return List.of(Problems.TRY_AGAIN);
+    public List<RespReply> take(CommandResult commandResult) {
+      if (!(commandResult instanceof CommandResult.Committed(List<OpResult> results))) {
+        return List.of(ErrorReplies.TRY_AGAIN);
       }
       for (int index = 0; index < keys.size(); index++) {
         watches.unread.remove(keys.get(index));
-        watches.versions.put(keys.get(index), ((Result.Count) results.get(index)).number());
+        watches.versions.put(keys.get(index), ((OpResult.Count) results.get(index)).number());
       }
-      return List.of(Reply.OK);
+      return List.of(RespReply.OK);
     }
   }
 }

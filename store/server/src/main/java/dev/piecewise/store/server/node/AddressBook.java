@@ -2,8 +2,8 @@ package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ import java.util.function.IntPredicate;
  * description from the operator counts for more than the chart, and one from the node's joining for
  * less. It also says which nodes are not to be heard.
  */
-final class AddressBook implements Machine<Chart> {
+final class AddressBook implements Machine<Topology> {
   /** The rest of the node. Called on any thread. */
   interface Listener {
     /** The address is null if the peer is not to be dialled. */
@@ -48,51 +48,51 @@ final class AddressBook implements Machine<Chart> {
           Thread.ofPlatform().daemon().name("addresses").factory());
 
   private final int described;
-  private final Provenance provenance;
+  private final ConfigSource configSource;
   private final Listener listener;
   private final Set<Integer> displaced = new HashSet<>();
-  private Chart previous;
+  private Topology previous;
 
   /** The nodes with ids below {@code described} are in the node's own description. */
-  AddressBook(int described, Provenance provenance, Listener listener) {
+  AddressBook(int described, ConfigSource configSource, Listener listener) {
     this.described = described;
-    this.provenance = provenance;
+    this.configSource = configSource;
     this.listener = listener;
   }
 
   @Override
-  public void receive(Chart chart, Context context) {
-    if (chart.isRemoved(context.self().node())) {
+  public void receive(Topology topology, Context context) {
+    if (topology.isRemoved(context.self().node())) {
       listener.removed();
-    } else if (previous != null && !chart.descendsFrom(previous)) {
+    } else if (previous != null && !topology.descendsFrom(previous)) {
       listener.abandoned();
     }
-    listener.exclude(chart::isOutsider);
+    listener.exclude(topology::isOutsider);
     // A removed node is dialled, so that it can be told, until its address is another's.
-    List<Integer> stillTold = chart.removedAtTheirOwnAddress();
-    for (Member member : chart.members()) {
+    List<Integer> stillTold = topology.removedAtTheirOwnAddress();
+    for (ClusterMember clusterMember : topology.members()) {
       boolean news =
           previous == null
-              ? overridesDescription(member)
+              ? overridesDescription(clusterMember)
               : !previous
-                  .member(member.id())
-                  .map(Member::addresses)
-                  .equals(Optional.of(member.addresses()));
-      if (chart.isRemoved(member.id()) && !stillTold.contains(member.id())) {
-        if (displaced.add(member.id())) {
-          lookups.execute(() -> listener.meet(member.id(), null));
+                  .member(clusterMember.id())
+                  .map(ClusterMember::addresses)
+                  .equals(Optional.of(clusterMember.addresses()));
+      if (topology.isRemoved(clusterMember.id()) && !stillTold.contains(clusterMember.id())) {
+        if (displaced.add(clusterMember.id())) {
+          lookups.execute(() -> listener.meet(clusterMember.id(), null));
         }
-      } else if (displaced.remove(member.id()) || news) {
-        Address address = Address.parse(member.addresses().peer());
-        lookups.execute(() -> listener.meet(member.id(), address.resolve()));
+      } else if (displaced.remove(clusterMember.id()) || news) {
+        Address address = Address.parse(clusterMember.addresses().peer());
+        lookups.execute(() -> listener.meet(clusterMember.id(), address.resolve()));
       }
     }
-    previous = chart;
+    previous = topology;
   }
 
   /** An entry that is as it was at the founding cannot be newer than any description. */
-  private boolean overridesDescription(Member member) {
-    return member.id() >= described
-        || (provenance == Provenance.JOIN && member.epoch() > ShardMap.FOUNDING);
+  private boolean overridesDescription(ClusterMember clusterMember) {
+    return clusterMember.id() >= described
+        || (configSource == ConfigSource.JOIN && clusterMember.epoch() > ShardMap.FOUNDING);
   }
 }

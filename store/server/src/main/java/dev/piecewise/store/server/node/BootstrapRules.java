@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.server.node.Affiliation.Bound;
-import dev.piecewise.store.server.node.Affiliation.Prepared;
-import dev.piecewise.store.server.node.Affiliation.Unbound;
+import dev.piecewise.store.server.node.ClusterBinding.Bound;
+import dev.piecewise.store.server.node.ClusterBinding.Prepared;
+import dev.piecewise.store.server.node.ClusterBinding.Unbound;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
   record Refuse(String reason) implements Decision {}
 
   /** {@code answers} has each node that answered, and always this one. */
-  Decision decide(Map<Integer, Affiliation> answers) {
+  Decision decide(Map<Integer, ClusterBinding> answers) {
     return switch (answers.get(self)) {
       case Unbound _ -> adopt(answers);
       case Prepared own -> found(own, answers);
@@ -46,7 +46,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
     };
   }
 
-  private Decision adopt(Map<Integer, Affiliation> answers) {
+  private Decision adopt(Map<Integer, ClusterBinding> answers) {
     List<Integer> silent = nodes.stream().filter(node -> !answers.containsKey(node)).toList();
     for (Bound candidate : boundAmong(answers)) {
       List<Integer> rivals = those(answers, other -> isRival(candidate, other));
@@ -72,7 +72,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
                 silent));
   }
 
-  private Decision found(Prepared own, Map<Integer, Affiliation> answers) {
+  private Decision found(Prepared own, Map<Integer, ClusterBinding> answers) {
     for (Bound candidate : boundAmong(answers)) {
       if (candidate.includes(own)) {
         return new Accept(candidate);
@@ -99,9 +99,9 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
                   missing.stream().filter(node -> answers.get(node) instanceof Unbound).toList(),
                   missing.stream().filter(node -> answers.get(node) instanceof Bound).toList()));
     }
-    List<Founding> proposals =
+    List<ClusterIdentity> proposals =
         founders.stream().map(node -> ((Prepared) answers.get(node)).proposal()).toList();
-    List<Integer> retentions = proposals.stream().map(Founding::retentionSeconds).toList();
+    List<Integer> retentions = proposals.stream().map(ClusterIdentity::retentionSeconds).toList();
     if (retentions.stream().distinct().count() > 1) {
       return new Undecided(
           ("the founders %s were prepared with the retention times %s. Erase their folders, and"
@@ -112,10 +112,10 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
       return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");
     }
     return new Accept(
-        new Bound(own.proposal().redrawn(), proposals.stream().map(Founding::id).toList()));
+        new Bound(own.proposal().redrawn(), proposals.stream().map(ClusterIdentity::id).toList()));
   }
 
-  private Decision confirm(Bound own, Map<Integer, Affiliation> answers) {
+  private Decision confirm(Bound own, Map<Integer, ClusterBinding> answers) {
     List<Integer> rivals = those(answers, other -> isRival(own, other));
     if (isAtLeastHalf(rivals)) {
       return new Refuse(
@@ -130,7 +130,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
   }
 
   /** Whether another folder belongs to a different founding, or is waiting for one. */
-  private static boolean isRival(Bound bound, Affiliation other) {
+  private static boolean isRival(Bound bound, ClusterBinding other) {
     return switch (other) {
       case Unbound _ -> false;
       case Prepared prepared -> !bound.nonces().isEmpty() && !bound.includes(prepared);
@@ -138,13 +138,13 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
     };
   }
 
-  private static List<Integer> members(Bound bound, Map<Integer, Affiliation> answers) {
+  private static List<Integer> members(Bound bound, Map<Integer, ClusterBinding> answers) {
     return those(
         answers, other -> other instanceof Bound peer && peer.founding().equals(bound.founding()));
   }
 
   /** Those that know their nonces come first, so that the list is passed on. */
-  private static List<Bound> boundAmong(Map<Integer, Affiliation> answers) {
+  private static List<Bound> boundAmong(Map<Integer, ClusterBinding> answers) {
     return answers.values().stream()
         .filter(Bound.class::isInstance)
         .map(Bound.class::cast)
@@ -154,7 +154,7 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
   }
 
   private static List<Integer> those(
-      Map<Integer, Affiliation> answers, Predicate<Affiliation> condition) {
+      Map<Integer, ClusterBinding> answers, Predicate<ClusterBinding> condition) {
     return answers.keySet().stream()
         .filter(node -> condition.test(answers.get(node)))
         .sorted()

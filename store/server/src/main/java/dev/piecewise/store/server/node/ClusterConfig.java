@@ -2,9 +2,9 @@ package dev.piecewise.store.server.node;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member.Addresses;
-import dev.piecewise.store.contracts.placement.Member.Role;
+import dev.piecewise.store.contracts.placement.ClusterMember.Addresses;
+import dev.piecewise.store.contracts.placement.ClusterMember.Role;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,14 +22,14 @@ import java.util.stream.Stream;
  *
  * @param nodes a node's id is its place in this list
  * @param founding null in the description from which a cluster is founded. A node then learns it
- *     from its folder or its peers: see {@link Bootstrap}
+ *     from its folder or its peers: see {@link ClusterBootstrap}
  */
 public record ClusterConfig(
     String name,
     int shards,
     List<Member> nodes,
     Tuning tuning,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Founding founding) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClusterIdentity founding) {
   /**
    * One node.
    *
@@ -127,7 +127,7 @@ public record ClusterConfig(
   /** How many replicas each group should have. A node that replaces another adds none. */
   public int replicas() {
     long remaining = holders().stream().filter(id -> !node(id).removed()).count();
-    return (int) Math.min(Layout.REPLICAS, Math.max(founders().size(), remaining));
+    return (int) Math.min(InitialPlacement.REPLICAS, Math.max(founders().size(), remaining));
   }
 
   /** The nodes that held the shards at first. */
@@ -141,10 +141,10 @@ public record ClusterConfig(
 
   /** Where the shards were at the founding. */
   public ShardMap shardMap() {
-    return Layout.spread(shards, founders());
+    return InitialPlacement.spread(shards, founders());
   }
 
-  public Chart foundingChart() {
+  public Topology foundingChart() {
     return chartOf(foundingNodes());
   }
 
@@ -153,16 +153,16 @@ public record ClusterConfig(
   }
 
   /** The founding chart, with this many of the nodes. */
-  Chart chartOf(int count) {
-    return Chart.founding(
+  Topology chartOf(int count) {
+    return Topology.founding(
         IntStream.range(0, count).mapToObj(this::charted).toList(),
-        founders().stream().limit(Layout.REPLICAS).toList(),
+        founders().stream().limit(InitialPlacement.REPLICAS).toList(),
         shardMap());
   }
 
-  private dev.piecewise.store.contracts.placement.Member charted(int id) {
+  private dev.piecewise.store.contracts.placement.ClusterMember charted(int id) {
     Role role = node(id).coordinatorOnly() ? Role.COORDINATOR_ONLY : Role.HOLDER;
-    return new dev.piecewise.store.contracts.placement.Member(
+    return new dev.piecewise.store.contracts.placement.ClusterMember(
         id, ShardMap.FOUNDING, node(id).addresses(), role);
   }
 
@@ -170,9 +170,9 @@ public record ClusterConfig(
    * With the nodes that have joined or been removed, and the addresses that nodes have given since
    * the founding.
    */
-  ClusterConfig updatedBy(Chart chart) {
+  ClusterConfig updatedBy(Topology topology) {
     var updated = new ArrayList<>(nodes);
-    for (var charted : chart.since(ShardMap.FOUNDING).members()) {
+    for (var charted : topology.since(ShardMap.FOUNDING).members()) {
       boolean listed = charted.id() < nodes.size();
       boolean removed = charted.role() == Role.REMOVED;
       var member =
@@ -240,13 +240,15 @@ public record ClusterConfig(
     return new ClusterConfig(name, shards, nodes, other, founding);
   }
 
-  public ClusterConfig foundedAs(Founding decided) {
+  public ClusterConfig foundedAs(ClusterIdentity decided) {
     return new ClusterConfig(name, shards, nodes, tuning, decided);
   }
 
   public Duration retention() {
     return Duration.ofSeconds(
-        founding == null ? Founding.retentionSecondsOf(tuning) : founding.retentionSeconds());
+        founding == null
+            ? ClusterIdentity.retentionSecondsOf(tuning)
+            : founding.retentionSeconds());
   }
 
   /**
@@ -256,13 +258,13 @@ public record ClusterConfig(
   public String identity() {
     return founding == null
         ? layout()
-        : layout() + new Affiliation.Bound(founding, List.of()).suffix();
+        : layout() + new ClusterBinding.Bound(founding, List.of()).suffix();
   }
 
   /** Whether a node with that identity is of this cluster, as far as this description says. */
   public boolean matches(String identity) {
     return founding == null
-        ? Affiliation.parse(this, identity, "").isPresent()
+        ? ClusterBinding.parse(this, identity, "").isPresent()
         : identity.equals(identity());
   }
 

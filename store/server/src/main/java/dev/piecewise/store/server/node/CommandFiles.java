@@ -1,9 +1,9 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.server.command.Limits;
-import dev.piecewise.store.server.resp.Request;
+import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RequestReader;
+import dev.piecewise.store.server.resp.RespRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -76,9 +76,9 @@ public final class CommandFiles implements KeySource {
           chunk.length > 0;
           chunk = in.readNBytes(CHUNK_BYTES)) {
         ByteBuf bytes = Unpooled.wrappedBuffer(chunk);
-        for (Request request; (request = reader.next(bytes)) != null; ) {
+        for (RespRequest respRequest; (respRequest = reader.next(bytes)) != null; ) {
           commands++;
-          if (!(request instanceof Request.Words(List<Bytes> words)) || !isSet(words)) {
+          if (!(respRequest instanceof RespRequest.Words(List<Bytes> words)) || !isSet(words)) {
             throw new IOException(
                 "command %d of %s is not SET with a key of up to 1 KiB and a value of up to 1 MiB"
                     .formatted(commands, file));
@@ -90,8 +90,9 @@ public final class CommandFiles implements KeySource {
         throw new IOException(file + " changed while it was being loaded");
       }
     }
-    Request last = reader.next(Unpooled.wrappedBuffer(LAST_WORD.concat(Bytes.of("\n")).unwrap()));
-    if (!new Request.Words(List.of(LAST_WORD)).equals(last)) {
+    RespRequest last =
+        reader.next(Unpooled.wrappedBuffer(LAST_WORD.concat(Bytes.of("\n")).unwrap()));
+    if (!new RespRequest.Words(List.of(LAST_WORD)).equals(last)) {
       throw new IOException(file + " ends within a command");
     }
   }
@@ -99,7 +100,7 @@ public final class CommandFiles implements KeySource {
   private static boolean isSet(List<Bytes> words) {
     return words.size() == 3
         && words.getFirst().utf8().equalsIgnoreCase("SET")
-        && words.get(1).length() <= Limits.KEY_BYTES;
+        && words.get(1).length() <= RequestLimits.KEY_BYTES;
   }
 
   private static MessageDigest sha256() {

@@ -34,7 +34,7 @@ public record NodeReport(
     List<Integer> awaited,
     List<Integer> strangers,
     List<Integer> heard,
-    Usage usage,
+    ResourceUsage usage,
     List<Replica> replicas,
     Replica directory,
     Map<String, Long> marks) {

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Endpoints;
-import dev.piecewise.runtime.net.Secret;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -15,12 +15,12 @@ import java.util.Optional;
  * changes, so it is sent only to a node that has proved itself on the same connection.
  */
 public final class OperatorToken {
-  private final Secret secret;
+  private final ClusterSecret clusterSecret;
   private final String text;
 
-  public OperatorToken(Secret secret) {
-    this.secret = secret;
-    text = HexFormat.of().formatHex(secret.sign("operator".getBytes(US_ASCII)));
+  public OperatorToken(ClusterSecret clusterSecret) {
+    this.clusterSecret = clusterSecret;
+    text = HexFormat.of().formatHex(clusterSecret.sign("operator".getBytes(US_ASCII)));
   }
 
   public String text() {
@@ -29,7 +29,7 @@ public final class OperatorToken {
 
   /** Random digits and their signature, so that a node signs nothing for a stranger. */
   public String newChallenge(Endpoints connection) {
-    return challengeOf(HexFormat.of().formatHex(Secret.randomBytes()), connection);
+    return challengeOf(HexFormat.of().formatHex(ClusterSecret.randomBytes()), connection);
   }
 
   /** What a node answers to a challenge. */
@@ -50,7 +50,7 @@ public final class OperatorToken {
 
   private String sign(String words, Endpoints connection) {
     Bytes signed = Bytes.of(words + " ").concat(Bytes.wrap(connection.toBytes()));
-    return HexFormat.of().formatHex(secret.sign(signed.unwrap()));
+    return HexFormat.of().formatHex(clusterSecret.sign(signed.unwrap()));
   }
 
   /** Takes the same time wherever the two differ. */

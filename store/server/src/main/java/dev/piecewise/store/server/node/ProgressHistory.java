@@ -1,10 +1,10 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.runtime.Node;
-import dev.piecewise.store.contracts.placement.Group;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.placement.Host;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.table.TableReplica;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -48,12 +48,12 @@ final class ProgressHistory implements AutoCloseable {
     }
     samples.addLast(positions);
     var _ =
-        node.inspect(Post.HOST.at(node.id()), Host.class, Host::status)
+        node.inspect(DirectoryProtocol.HOST.at(node.id()), NodeAgent.class, NodeAgent::status)
             .thenAccept(host -> host.groups().forEach(group -> note(group, positions)));
   }
 
   private void note(int group, Map<Integer, Long> positions) {
-    var table = Table.REPLICA.at(node.id(), Group.nameOf(group));
+    var table = Table.REPLICA.at(node.id(), ReplicaGroup.nameOf(group));
     var _ =
         node.inspect(table, TableReplica.class, TableReplica::status)
             .thenAccept(status -> positions.put(group, status.applied()));

@@ -2,9 +2,9 @@ package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.server.node.ReconciliationReport.Transaction;
@@ -36,8 +36,8 @@ final class Reconciliations {
     this.node = node;
   }
 
-  ReconciliationReport poll(String id, Chart topology) {
-    if (topology.equals(Chart.NONE)) {
+  ReconciliationReport poll(String id, Topology topology) {
+    if (topology.equals(Topology.NONE)) {
       return new ReconciliationReport(false, List.of(), List.of(), List.of(), List.of());
     }
     Run run = runs.computeIfAbsent(id, _ -> begin());
@@ -56,8 +56,8 @@ final class Reconciliations {
     }
     // A split whose parent or child has gone back goes on only while the shards are inspected.
     var waitingFor = new TreeSet<>(progress.waitingFor());
-    for (Group group : topology.groups()) {
-      if (group.task().orElse(null) instanceof Group.Receiving split) {
+    for (ReplicaGroup replicaGroup : topology.groups()) {
+      if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Receiving split) {
         waitingFor.add(split.parent());
       }
     }

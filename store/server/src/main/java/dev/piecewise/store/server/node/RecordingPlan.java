@@ -5,17 +5,17 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.runtime.disk.Folders;
+import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.record.Recorder;
-import dev.piecewise.runtime.record.Scope;
+import dev.piecewise.runtime.record.RecordingScope;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Group;
 import dev.piecewise.store.contracts.placement.Placement;
-import dev.piecewise.store.contracts.shard.Fellow;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.placement.Host;
+import dev.piecewise.store.placement.NodeAgent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
   }
 
   public static Codec codec() {
-    return Wiring.codec();
+    return NodeWiring.codec();
   }
 
   /** The cluster as it was described when a node's recording began. */
@@ -96,39 +96,42 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
         return settings;
       }
       if (!Files.exists(own.resolve("scope"))) {
-        Folders.create(own);
+        DurableFiles.create(own);
         Files.writeString(own.resolve(CONFIG), Json.write(config));
       }
     } catch (IOException failure) {
       throw new StartRefused("Cannot record in " + own + ": " + failure + ".", failure);
     }
     return settings.recording(
-        new Scope(own, label, it -> watch(it, sample, config.shards()), (long) limitMib << 20));
+        new RecordingScope(
+            own, label, it -> watch(it, sample, config.shards()), (long) limitMib << 20));
   }
 
-  private static Optional<Scope.Watch> watch(Ref<?> machine, List<Integer> sample, int founding) {
+  private static Optional<RecordingScope.Watch> watch(
+      Ref<?> machine, List<Integer> sample, int founding) {
     Interface<?> face = machine.face();
-    if (face.equals(Host.INTERFACES.getFirst())) {
-      String directory = Group.nameOf(Group.DIRECTORY);
-      return Optional.of(new Scope.Watch(directory, RecordingPlan::crossesPlacement, false));
+    if (face.equals(NodeAgent.INTERFACES.getFirst())) {
+      String directory = ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY);
+      return Optional.of(
+          new RecordingScope.Watch(directory, RecordingPlan::crossesPlacement, false));
     }
-    Scope.Watch watch;
+    RecordingScope.Watch watch;
     if (face.equals(Log.REPLICA)) {
-      watch = new Scope.Watch(machine.name(), RecordingPlan::crossesLog, false);
+      watch = new RecordingScope.Watch(machine.name(), RecordingPlan::crossesLog, false);
     } else if (face.equals(Table.REPLICA)) {
-      watch = new Scope.Watch(machine.name(), _ -> false, true);
+      watch = new RecordingScope.Watch(machine.name(), _ -> false, true);
     } else if (face.equals(Shard.REPLICA)) {
-      watch = new Scope.Watch(machine.name(), RecordingPlan::crossesShard, false);
+      watch = new RecordingScope.Watch(machine.name(), RecordingPlan::crossesShard, false);
     } else {
       return Optional.empty();
     }
-    int group = Group.idOf(machine.name());
+    int group = ReplicaGroup.idOf(machine.name());
     return Optional.of(watch)
-        .filter(_ -> group == Group.DIRECTORY || sample.contains(group % founding));
+        .filter(_ -> group == ReplicaGroup.DIRECTORY || sample.contains(group % founding));
   }
 
   private static boolean crossesLog(Object message) {
-    return !(message instanceof Log.AboutCitations)
+    return !(message instanceof Log.DependencyMessage)
         && (message instanceof Log.Request
             || message instanceof Log.Notice
             || message instanceof Log.Erased);
@@ -138,11 +141,11 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
   private static boolean crossesShard(Object message) {
     return message instanceof Shard.Request
         || message instanceof Shard.Reply
-        || message instanceof Fellow.Message
+        || message instanceof PeerShard.Message
         || message instanceof Resharding.Order
         || message instanceof Resharding.Report
-        || message instanceof Table.Lead
-        || message instanceof Table.Follow;
+        || message instanceof Table.BecameLeader
+        || message instanceof Table.BecameFollower;
   }
 
   private static boolean crossesPlacement(Object message) {

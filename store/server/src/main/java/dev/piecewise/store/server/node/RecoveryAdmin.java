@@ -4,19 +4,19 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.participant.Stored;
-import dev.piecewise.store.placement.Host;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the steps of {@code recover} on one node. LOG and ROWS are answered with {@link
- * Remains}, and LOSS with the last that the shard's table has. Each other is answered with its
- * {@link RecoveryState}, and the machines ignore one that does not fit their state.
+ * AttemptEvidence}, and LOSS with the last that the shard's table has. Each other is answered with
+ * its {@link RecoveryState}, and the machines ignore one that does not fit their state.
  *
  * <pre>
  * PIECEWISE RECOVER WAITING
@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER FORCE|SALVAGE group term stored highest node…
  * </pre>
  */
-record RecoveryAdmin(Node node, Chart founding) {
+record RecoveryAdmin(Node node, Topology founding) {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryAdmin.class);
 
   /** A forced restart adds to this number, and must not overflow. */
@@ -71,20 +71,24 @@ record RecoveryAdmin(Node node, Chart founding) {
     } else if (step.equals("LOSS") && words.size() == 3) {
       return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
     } else if (step.equals("OPEN")) {
-      node.send(Post.HOST.at(node.id()), new Post.OpenDirectory());
+      node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.OpenDirectory());
     } else if (step.equals("CHART")) {
       LOG.warn("An operator restores the topology from this node's replica of the directory.");
-      node.send(Post.HOST.at(node.id()), new Post.RestoreChart(founding, directoryRows()));
+      node.send(
+          DirectoryProtocol.HOST.at(node.id()),
+          new DirectoryProtocol.RestoreTopology(founding, directoryRows()));
     } else if (step.equals("LOST")) {
-      node.send(Post.HOST.at(node.id()), new Post.NodesLost(idsFrom(1, words)));
+      node.send(
+          DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.NodesLost(idsFrom(1, words)));
     } else if (step.equals("SPLIT") && words.size() == 3) {
       node.send(
-          Resharding.DIRECTOR.at(node.id(), Group.nameOf(Group.DIRECTORY)),
+          Resharding.DIRECTOR.at(node.id(), ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY)),
           new Resharding.SplitDone(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2))));
     } else if (step.equals("DIRECTORY") && words.size() > 2) {
-      var order = new Post.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
+      var order =
+          new DirectoryProtocol.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
-      node.send(Post.HOST.at(node.id()), order);
+      node.send(DirectoryProtocol.HOST.at(node.id()), order);
     } else if ((step.equals("FORCE") || step.equals("SALVAGE")) && words.size() > 5) {
       var order =
           new Log.ForceRestart(
@@ -103,7 +107,7 @@ record RecoveryAdmin(Node node, Chart founding) {
 
   /** Its table, with the commands beyond it that the log has without a gap. */
   private List<Disk.Row> directoryRows() {
-    var address = Log.REPLICA.at(node.id(), Group.nameOf(Group.DIRECTORY));
+    var address = Log.REPLICA.at(node.id(), ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY));
     var rows = new TreeMap<Bytes, Disk.Row>();
     long applied =
         node.inspectDisk(
@@ -116,7 +120,8 @@ record RecoveryAdmin(Node node, Chart founding) {
                 })
             .join();
     for (long position = applied + 1; ; position++) {
-      Optional<List<Disk.Change>> changes = RemainsReader.changesAt(node, address.name(), position);
+      Optional<List<Disk.Change>> changes =
+          AttemptEvidenceReader.changesAt(node, address.name(), position);
       if (changes.isEmpty()) {
         return List.copyOf(rows.values());
       }
@@ -130,16 +135,16 @@ record RecoveryAdmin(Node node, Chart founding) {
   }
 
   /** A table has only what is committed, so the answer shows an earlier order of the same name. */
-  private Stored.LastLoss noteLoss(int shard, long name) {
+  private ShardRow.LastLoss noteLoss(int shard, long name) {
     var address = Reconciliation.at(node.id(), shard);
-    Stored.LastLoss noted =
+    ShardRow.LastLoss noted =
         node.inspectDisk(
                 address.as(Table.REPLICA),
                 TableReplica.class,
                 (_, disk) ->
-                    disk.get(RowKeys.LAST_LOSS) instanceof Stored.LastLoss stored
+                    disk.get(RowKeys.LAST_LOSS) instanceof ShardRow.LastLoss stored
                         ? stored
-                        : new Stored.LastLoss(0, 0))
+                        : new ShardRow.LastLoss(0, 0))
             .join();
     if (noted.name() != name) {
       node.send(address, new Reconciliation.NoteLoss(name));
@@ -147,15 +152,16 @@ record RecoveryAdmin(Node node, Chart founding) {
     return noted;
   }
 
-  private RemainsReader readerFor(List<String> words) {
-    return new RemainsReader(node, Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
+  private AttemptEvidenceReader readerFor(List<String> words) {
+    return new AttemptEvidenceReader(
+        node, Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
   }
 
   private void force(int group, Log.ForceIfUnchanged request) {
     List<Integer> members = request.order().members();
     ClusterConfig.require(members.contains(node.id()), "this node must be among the members");
     ClusterConfig.require(request.order().highest() < HIGHEST, "that position is out of range");
-    String name = Group.nameOf(group);
+    String name = ReplicaGroup.nameOf(group);
     LOG.warn("An operator restarts the log of group {} from this node, with {}.", name, members);
     node.send(Log.REPLICA.at(node.id(), name), request);
   }
@@ -167,45 +173,50 @@ record RecoveryAdmin(Node node, Chart founding) {
   }
 
   private RecoveryState state() {
-    Host.Status host = node.inspect(Post.HOST.at(node.id()), Host.class, Host::status).join();
-    Chart chart = host.chart();
+    NodeAgent.Status host =
+        node.inspect(DirectoryProtocol.HOST.at(node.id()), NodeAgent.class, NodeAgent::status)
+            .join();
+    Topology topology = host.chart();
     return new RecoveryState(
-        chart.epoch(),
+        topology.epoch(),
         host.informed(),
-        nodesWith(Member.Role.REMOVED, chart).stream().filter(node::isExcluded).toList(),
+        nodesWith(ClusterMember.Role.REMOVED, topology).stream().filter(node::isExcluded).toList(),
         node.heard(),
-        holdersIn(chart),
-        chart.groups().stream()
-            .filter(group -> !group.members().isEmpty())
+        holdersIn(topology),
+        topology.groups().stream()
+            .filter(replicaGroup -> !replicaGroup.members().isEmpty())
             .map(
-                group ->
-                    new RecoveryState.GroupHosts(group.id(), group.hosts(), slotsOf(group, chart)))
+                replicaGroup ->
+                    new RecoveryState.GroupHosts(
+                        replicaGroup.id(), replicaGroup.hosts(), slotsOf(replicaGroup, topology)))
             .toList(),
         host.groups().stream().flatMap(group -> logOf(group).stream()).toList(),
-        chart.groups().stream().flatMap(group -> splitInto(group).stream()).toList(),
-        parentsIn(chart));
+        topology.groups().stream()
+            .flatMap(replicaGroup -> splitInto(replicaGroup).stream())
+            .toList(),
+        parentsIn(topology));
   }
 
-  private static Map<Integer, Integer> parentsIn(Chart chart) {
+  private static Map<Integer, Integer> parentsIn(Topology topology) {
     var parents = new TreeMap<Integer, Integer>();
-    for (Group group : chart.groups()) {
-      if (group.task().orElse(null) instanceof Group.Birth birth) {
-        parents.put(group.id(), birth.parent());
+    for (ReplicaGroup replicaGroup : topology.groups()) {
+      if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Birth birth) {
+        parents.put(replicaGroup.id(), birth.parent());
       }
-      group
+      replicaGroup
           .share()
-          .map(Group.Share::parent)
-          .filter(it -> it != Group.NO_PARENT)
-          .ifPresent(it -> parents.put(group.id(), it));
+          .map(ReplicaGroup.OwnedSlots::parent)
+          .filter(it -> it != ReplicaGroup.NO_PARENT)
+          .ifPresent(it -> parents.put(replicaGroup.id(), it));
     }
     return parents;
   }
 
-  private Optional<OpenSplit> splitInto(Group child) {
-    if (!(child.task().orElse(null) instanceof Group.Birth birth)) {
+  private Optional<OpenSplit> splitInto(ReplicaGroup child) {
+    if (!(child.task().orElse(null) instanceof ReplicaGroup.Birth birth)) {
       return Optional.empty();
     }
-    boolean isFounding = birth instanceof Group.Founding;
+    boolean isFounding = birth instanceof ReplicaGroup.Bootstrapping;
     return Optional.of(
         node.inspect(
                 Shard.at(node.id(), child.id()),
@@ -227,28 +238,31 @@ record RecoveryAdmin(Node node, Chart founding) {
   }
 
   /** A child may have begun to serve its slots before the topology shows it. */
-  private static Span slotsOf(Group group, Chart chart) {
-    return group.task().orElse(null) instanceof Group.Birth birth
-        ? slotsOf(chart.group(birth.parent()).orElseThrow(), chart).from(birth.at())
-        : group.share().map(Group.Share::slots).orElse(null);
+  private static SlotRange slotsOf(ReplicaGroup replicaGroup, Topology topology) {
+    return replicaGroup.task().orElse(null) instanceof ReplicaGroup.Birth birth
+        ? slotsOf(topology.group(birth.parent()).orElseThrow(), topology).from(birth.at())
+        : replicaGroup.share().map(ReplicaGroup.OwnedSlots::slots).orElse(null);
   }
 
   /** Those that were never absent come first, since a new directory goes to the first. */
-  static List<Integer> holdersIn(Chart chart) {
-    return chart.members().stream()
-        .filter(it -> it.role() == Member.Role.HOLDER)
-        .sorted(Comparator.comparing(it -> it.presence() != Member.Presence.STEADY))
-        .map(Member::id)
+  static List<Integer> holdersIn(Topology topology) {
+    return topology.members().stream()
+        .filter(it -> it.role() == ClusterMember.Role.HOLDER)
+        .sorted(Comparator.comparing(it -> it.presence() != ClusterMember.Presence.STEADY))
+        .map(ClusterMember::id)
         .toList();
   }
 
-  private static List<Integer> nodesWith(Member.Role role, Chart chart) {
-    return chart.members().stream().filter(it -> it.role() == role).map(Member::id).toList();
+  private static List<Integer> nodesWith(ClusterMember.Role role, Topology topology) {
+    return topology.members().stream()
+        .filter(it -> it.role() == role)
+        .map(ClusterMember::id)
+        .toList();
   }
 
   /** Empty if the replica is just being created or retired. */
   private Optional<RecoveryState.ReplicaLog> logOf(int group) {
-    var address = Log.REPLICA.at(node.id(), Group.nameOf(group));
+    var address = Log.REPLICA.at(node.id(), ReplicaGroup.nameOf(group));
     return node.inspect(address, Replica.class, Replica::status)
         .thenCombine(
             node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status),

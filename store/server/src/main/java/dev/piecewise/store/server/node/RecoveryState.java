@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.log.Origin;
-import dev.piecewise.store.contracts.shard.Span;
-import dev.piecewise.store.replication.History;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.replication.RecoveryHistory;
 import java.util.List;
 import java.util.Map;
 
@@ -43,7 +43,7 @@ public record RecoveryState(
       boolean founding,
       boolean childServes,
       boolean childWaits,
-      Span otherSlots) {}
+      SlotRange otherSlots) {}
 
   /**
    * Where the topology puts one group.
@@ -51,7 +51,7 @@ public record RecoveryState(
    * @param hosts the members, and the nodes that a move is bringing in
    * @param slots those that it may have served, or null if there are none
    */
-  public record GroupHosts(int group, List<Integer> hosts, Span slots) {}
+  public record GroupHosts(int group, List<Integer> hosts, SlotRange slots) {}
 
   /**
    * How much one replica holds.
@@ -85,8 +85,8 @@ public record RecoveryState(
       long stored,
       long applied,
       long exactFrom,
-      History history,
-      Origin origin,
+      RecoveryHistory history,
+      RecoveryPoint origin,
       List<Integer> uncorroborated) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {

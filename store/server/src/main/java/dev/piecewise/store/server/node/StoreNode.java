@@ -1,26 +1,26 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
-import dev.piecewise.runtime.Ownership;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DiskFault;
-import dev.piecewise.runtime.disk.Folders;
-import dev.piecewise.runtime.net.Secret;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Group;
-import dev.piecewise.store.contracts.placement.Tenancy;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.participant.Settings;
-import dev.piecewise.store.placement.Host;
-import dev.piecewise.store.placement.Post;
+import dev.piecewise.store.participant.ParticipantSettings;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.store.server.door.DoorSettings;
-import dev.piecewise.store.server.door.FrontDoor;
+import dev.piecewise.store.server.frontend.RespServer;
+import dev.piecewise.store.server.frontend.RespServerSettings;
 import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -47,19 +47,20 @@ import java.util.function.UnaryOperator;
  */
 public final class StoreNode implements AutoCloseable {
   /** These carry the topology, which is how a removed node learns that it is. */
-  private static final Set<Interface<?>> TOPOLOGY = Set.of(Post.HOST, Post.DIRECTORY);
+  private static final Set<Interface<?>> TOPOLOGY =
+      Set.of(DirectoryProtocol.HOST, DirectoryProtocol.DIRECTORY);
 
   private final ClusterConfig config;
   private final Path folder;
-  private final Wiring wiring;
+  private final NodeWiring nodeWiring;
   private final Node node;
-  private Admin admin;
-  private FrontDoor door;
+  private AdminCommands adminCommands;
+  private RespServer door;
   private List<Integer> notedMembers;
 
   private StoreNode(
       ClusterConfig config,
-      Provenance provenance,
+      ConfigSource configSource,
       boolean foundingConfirmed,
       int id,
       Path folder,
@@ -67,14 +68,14 @@ public final class StoreNode implements AutoCloseable {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.notedMembers = config.ids();
-    this.wiring = new Wiring(config, id);
+    this.nodeWiring = new NodeWiring(config, id);
     NodeSettings settings = more.apply(settings(id));
     this.node =
         Node.open(
             settings,
-            Wiring.codec(),
-            wiring.bindings(
-                provenance, foundingConfirmed, membership(settings), this::place, this::tables));
+            NodeWiring.codec(),
+            nodeWiring.bindings(
+                configSource, foundingConfirmed, membership(settings), this::place, this::tables));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -90,7 +91,9 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private List<Integer> tables() {
-    return node.tablesOf(TableReplica.INTERFACES.getFirst()).stream().map(Group::idOf).toList();
+    return node.tablesOf(TableReplica.INTERFACES.getFirst()).stream()
+        .map(ReplicaGroup::idOf)
+        .toList();
   }
 
   private AddressBook.Listener membership(NodeSettings settings) {
@@ -121,13 +124,14 @@ public final class StoreNode implements AutoCloseable {
    * Makes an empty folder that of a founder. Nothing else does: were a node to found its shards
    * whenever it had none, erased folders could outvote the last good one with an empty store.
    *
-   * <p>Unless the description names the founding, {@link Bootstrap} decides it at the first start.
+   * <p>Unless the description names the founding, {@link ClusterBootstrap} decides it at the first
+   * start.
    */
-  public static void found(ClusterConfig config, int id, Path folder, Optional<Cargo> cargo) {
+  public static void found(ClusterConfig config, int id, Path folder, Optional<BulkLoader> cargo) {
     if (config.node(id).joined()) {
       throw new StartRefused("Node " + id + " joined later, and founds nothing.");
     }
-    if (cargo.isEmpty() && Cargo.isNeededBy(config)) {
+    if (cargo.isEmpty() && BulkLoader.isNeededBy(config)) {
       throw new StartRefused("This cluster's name says that it is founded with keys: load them.");
     }
     requireEmpty(folder);
@@ -135,23 +139,23 @@ public final class StoreNode implements AutoCloseable {
     try (var founder =
         new StoreNode(
             config,
-            Provenance.OPERATOR,
+            ConfigSource.OPERATOR,
             true,
             id,
             folder,
             it -> it.onFailure(failed::completeExceptionally))) {
-      Chart chart = config.foundingChart();
-      founder.node.prepare(Post.HOST.at(id), Host.foundingRows(chart, id));
-      for (Group group : chart.groups()) {
-        if (group.members().contains(id)) {
-          String name = Group.nameOf(group.id());
-          Optional<Path> table = cargo.flatMap(it -> it.tableOf(group.id()));
+      Topology topology = config.foundingChart();
+      founder.node.prepare(DirectoryProtocol.HOST.at(id), NodeAgent.foundingRows(topology, id));
+      for (ReplicaGroup replicaGroup : topology.groups()) {
+        if (replicaGroup.members().contains(id)) {
+          String name = ReplicaGroup.nameOf(replicaGroup.id());
+          Optional<Path> table = cargo.flatMap(it -> it.tableOf(replicaGroup.id()));
           table.ifPresent(file -> founder.node.prepare(Table.REPLICA.at(id, name), file));
           founder.node.prepare(
               Log.REPLICA.at(id, name),
               table.isPresent()
-                  ? Replication.rowsAfterFirstCommand(group.members())
-                  : Replication.foundingRows(group.members()));
+                  ? Replication.rowsAfterFirstCommand(replicaGroup.members())
+                  : Replication.foundingRows(replicaGroup.members()));
         }
       }
       CompletableFuture.anyOf(failed, founder.node.syncPrepared()).join();
@@ -167,34 +171,34 @@ public final class StoreNode implements AutoCloseable {
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
-      var prepared = new Affiliation.Prepared(Founding.draw(config.tuning()));
+      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config.tuning()));
       try {
-        Ownership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
+        FolderOwnership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
       } catch (IOException failure) {
         throw new StartRefused(
-            "Cannot use " + folder + ": " + Folders.explain(failure) + ".", failure);
+            "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
       }
     }
   }
 
   /** Claims a folder that is new, and refuses one that is another's. */
   static void claim(ClusterConfig config, int id, Path folder) {
-    new StoreNode(config, Provenance.OPERATOR, true, id, folder, settings -> settings).close();
+    new StoreNode(config, ConfigSource.OPERATOR, true, id, folder, settings -> settings).close();
   }
 
   /**
    * Recovers whatever the folder holds, which may be nothing, and serves until it is closed or
-   * fails. A {@link Keeper} knows what to do then.
+   * fails. A {@link NodeSupervisor} knows what to do then.
    *
-   * @param foundingConfirmed see {@link Bootstrap#isConfirmed}
+   * @param foundingConfirmed see {@link ClusterBootstrap#isConfirmed}
    */
   public static StoreNode start(
       ClusterConfig config,
-      Provenance provenance,
+      ConfigSource configSource,
       boolean foundingConfirmed,
       int id,
       Path folder,
-      Secret secret,
+      ClusterSecret clusterSecret,
       Consumer<Throwable> onFailure) {
     if (config.node(id).removed()) {
       throw new StartRefused(new NodeRemoved(id).getMessage());
@@ -204,13 +208,17 @@ public final class StoreNode implements AutoCloseable {
     var started =
         new StoreNode(
             config,
-            provenance,
+            configSource,
             foundingConfirmed,
             id,
             folder,
-            it -> recording.applyTo(it, config, id, folder).secret(secret).onFailure(onFailure));
+            it ->
+                recording
+                    .applyTo(it, config, id, folder)
+                    .secret(clusterSecret)
+                    .onFailure(onFailure));
     try {
-      started.serve(provenance, new OperatorToken(secret));
+      started.serve(configSource, new OperatorToken(clusterSecret));
       return started;
     } catch (StartRefused refusal) {
       started.close();
@@ -218,23 +226,23 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  private void serve(Provenance provenance, OperatorToken token) {
-    node.start(wiring.machines());
+  private void serve(ConfigSource configSource, OperatorToken token) {
+    node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
-    Rehearsal.holdIfDue(folder);
+    JitWarmup.holdIfDue(folder);
     Address address = config.node(node.id()).client();
-    admin = new Admin(config, provenance, folder, node);
+    adminCommands = new AdminCommands(config, configSource, folder, node);
     var settings =
-        new DoorSettings(
+        new RespServerSettings(
             address.resolve(),
             config.tuning().allowFlush(),
-            Settings.longestWait(config.retention()),
+            ParticipantSettings.longestWait(config.retention()),
             token::matches,
             token::prove,
-            admin::answer,
-            wiring.clientMemoryBytes());
+            adminCommands::answer,
+            nodeWiring.clientMemoryBytes());
     try {
-      door = new FrontDoor(node, wiring.coordinators(), settings);
+      door = new RespServer(node, nodeWiring.coordinators(), settings);
     } catch (IOException failure) {
       throw cannotListen("clients", address, failure);
     }
@@ -247,7 +255,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   void noteWork() throws IOException {
-    Rehearsal.noteWork(folder, node.marks().getOrDefault("coordinated", 0L));
+    JitWarmup.noteWork(folder, node.marks().getOrDefault("coordinated", 0L));
   }
 
   /** A cluster that began with one node may have grown since this node's description was made. */
@@ -257,23 +265,29 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  /** Keeps the {@link Roster} up to date. */
+  /** Keeps the {@link CachedMembership} up to date. */
   void noteMembers() throws IOException {
     Optional<ClusterConfig> known =
-        node.inspect(Post.HOST.at(node.id()), Host.class, host -> host.status().chart())
-            .thenApply(chart -> Optional.of(chart).filter(it -> !it.equals(Chart.NONE)))
+        node.inspect(
+                DirectoryProtocol.HOST.at(node.id()),
+                NodeAgent.class,
+                nodeAgent -> nodeAgent.status().chart())
+            .thenApply(topology -> Optional.of(topology).filter(it -> !it.equals(Topology.NONE)))
             .thenApply(chart -> chart.map(config::updatedBy))
             .orTimeout(1, TimeUnit.SECONDS)
             .exceptionally(_ -> Optional.empty())
             .join();
     if (known.isPresent() && !known.get().ids().equals(notedMembers)) {
-      new Roster(folder).write(known.get());
+      new CachedMembership(folder).write(known.get());
       notedMembers = known.get().ids();
     }
   }
 
   private boolean sharesEveryGroup() {
-    return node.inspect(Post.HOST.at(node.id()), Host.class, host -> host.status().chart().groups())
+    return node.inspect(
+            DirectoryProtocol.HOST.at(node.id()),
+            NodeAgent.class,
+            nodeAgent -> nodeAgent.status().chart().groups())
         .thenApply(
             groups ->
                 !groups.isEmpty()
@@ -285,7 +299,7 @@ public final class StoreNode implements AutoCloseable {
 
   /** False too if it cannot say, having failed. */
   boolean hasRecovered() {
-    return CompletableFuture.supplyAsync(admin::report, Thread.ofVirtual()::start)
+    return CompletableFuture.supplyAsync(adminCommands::report, Thread.ofVirtual()::start)
         .thenApply(NodeReport::hasRecovered)
         .orTimeout(1, TimeUnit.SECONDS)
         .exceptionally(_ -> false)
@@ -297,8 +311,8 @@ public final class StoreNode implements AutoCloseable {
     if (door != null) {
       door.close();
     }
-    if (admin != null) {
-      admin.close();
+    if (adminCommands != null) {
+      adminCommands.close();
     }
     node.close();
   }
@@ -307,7 +321,7 @@ public final class StoreNode implements AutoCloseable {
     Map<Integer, InetSocketAddress> peers = new HashMap<>();
     config.nodes().forEach(member -> peers.put(peers.size(), member.peer().resolve()));
     return new NodeSettings(config.identity(), id, folder, peers)
-        .details(Bootstrap.noncesIn(folder))
+        .details(ClusterBootstrap.noncesIn(folder))
         .local(
             Set.of(
                 Log.REPLICA,
@@ -315,11 +329,11 @@ public final class StoreNode implements AutoCloseable {
                 Log.OWNER,
                 Table.REPLICA,
                 Table.CLIENT,
-                Tenancy.TENANT,
-                Tenancy.LANDLORD,
+                ReplicaLifecycle.TENANT,
+                ReplicaLifecycle.LANDLORD,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
-        .eventLoops(wiring.eventLoops())
+        .eventLoops(nodeWiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
         .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));
@@ -331,13 +345,13 @@ public final class StoreNode implements AutoCloseable {
     }
     try (var entries = Files.list(folder)) {
       if (entries.anyMatch(
-          entry -> !entry.endsWith("lost+found") && !entry.endsWith(Cargo.SCRATCH))) {
+          entry -> !entry.endsWith("lost+found") && !entry.endsWith(BulkLoader.SCRATCH))) {
         throw new StartRefused(
             folder + " is not empty: erase it first, but only if its cluster has never served.");
       }
     } catch (IOException failure) {
       throw new StartRefused(
-          "Cannot use " + folder + ": " + Folders.explain(failure) + ".", failure);
+          "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
     }
   }
 }

@@ -12,8 +12,8 @@ import java.util.Optional;
  *     store, and no speed. It is off since any client could then delete every key. Turn it on where
  *     the data may be thrown away, as in tests. See journal/founding-id.md, on why nodes may differ
  *     in it
- * @param retentionSeconds the one exception: it is fixed at the {@link Founding}. It stays null if
- *     it is not given, and later on it must be null or the cluster's
+ * @param retentionSeconds the one exception: it is fixed at the {@link ClusterIdentity}. It stays
+ *     null if it is not given, and later on it must be null or the cluster's
  * @param saveEvery the commands that a replica applies before it saves its table and cuts its log
  * @param threads each node's event loops; 0 for as many as suit its processors
  * @param syncDelayMicros added to each sync, to measure as if on a slower disk. It is off since it

@@ -19,11 +19,11 @@ final class InlineRequest {
   }
 
   /** The request in the first {@code length} bytes, or null if they are blank. */
-  static Request parse(byte[] line, int length) {
+  static RespRequest parse(byte[] line, int length) {
     return new InlineRequest(line, length).words();
   }
 
-  private Request words() {
+  private RespRequest words() {
     var words = new ArrayList<Bytes>();
     while (position < length) {
       if (atBoundary()) {
@@ -32,7 +32,7 @@ final class InlineRequest {
         words.add(Bytes.wrap(word.toByteArray()));
         word.reset();
       } else {
-        return new Request.Malformed("unbalanced quotes in request");
+        return new RespRequest.Malformed("unbalanced quotes in request");
       }
     }
     if (words.isEmpty()) {
@@ -41,8 +41,8 @@ final class InlineRequest {
     // A web page can make a browser post commands to a port that only the browser can reach.
     String name = words.getFirst().utf8();
     return name.equalsIgnoreCase("POST") || name.equalsIgnoreCase("Host:")
-        ? new Request.Malformed("this port does not speak HTTP")
-        : new Request.Words(List.copyOf(words));
+        ? new RespRequest.Malformed("this port does not speak HTTP")
+        : new RespRequest.Words(List.copyOf(words));
   }
 
   /** False if a quote is left open, or is closed in the middle of the word. */

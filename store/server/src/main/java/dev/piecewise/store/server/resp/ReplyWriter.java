@@ -14,7 +14,7 @@ public final class ReplyWriter {
   public interface Dialogue {
     boolean speaksResp3();
 
-    Reply resolve(Reply.Deferred deferred);
+    RespReply resolve(RespReply.Deferred deferred);
   }
 
   private final Dialogue dialogue;
@@ -23,28 +23,30 @@ public final class ReplyWriter {
     this.dialogue = dialogue;
   }
 
-  public void write(Reply reply, ByteBuf out) {
+  public void write(RespReply respReply, ByteBuf out) {
     boolean resp3 = dialogue.speaksResp3();
-    switch (reply) {
-      case Reply.Status(String text) -> line('+', text, out);
+    switch (respReply) {
+      case RespReply.Status(String text) -> line('+', text, out);
       // An error may quote what the client sent, which must not be able to end the line.
-      case Reply.Problem(String text) -> line('-', text.replace('\r', ' ').replace('\n', ' '), out);
-      case Reply.Count(long number) -> line(':', number, out);
-      case Reply.Bulk(Bytes bytes) -> string('$', bytes, out);
-      case Reply.Text(String text) when resp3 -> string('=', Bytes.of("txt:" + text), out);
-      case Reply.Text(String text) -> string('$', Bytes.of(text), out);
-      case Reply.Array(List<Reply> items) -> items('*', items.size(), items, out);
-      case Reply.Pairs(List<Reply> items) when resp3 -> items('%', items.size() / 2, items, out);
-      case Reply.Pairs(List<Reply> items) -> items('*', items.size(), items, out);
-      case Reply.Null _ when resp3 -> line('_', "", out);
-      case Reply.Null kind -> line(kind == Reply.Null.BULK ? '$' : '*', "-1", out);
-      case Reply.Deferred deferred -> write(dialogue.resolve(deferred), out);
+      case RespReply.Problem(String text) ->
+          line('-', text.replace('\r', ' ').replace('\n', ' '), out);
+      case RespReply.Count(long number) -> line(':', number, out);
+      case RespReply.Bulk(Bytes bytes) -> string('$', bytes, out);
+      case RespReply.Text(String text) when resp3 -> string('=', Bytes.of("txt:" + text), out);
+      case RespReply.Text(String text) -> string('$', Bytes.of(text), out);
+      case RespReply.Array(List<RespReply> items) -> items('*', items.size(), items, out);
+      case RespReply.Pairs(List<RespReply> items) when resp3 ->
+          items('%', items.size() / 2, items, out);
+      case RespReply.Pairs(List<RespReply> items) -> items('*', items.size(), items, out);
+      case RespReply.Null _ when resp3 -> line('_', "", out);
+      case RespReply.Null kind -> line(kind == RespReply.Null.BULK ? '$' : '*', "-1", out);
+      case RespReply.Deferred deferred -> write(dialogue.resolve(deferred), out);
     }
   }
 
-  private void items(char type, int count, List<Reply> items, ByteBuf out) {
+  private void items(char type, int count, List<RespReply> items, ByteBuf out) {
     line(type, count, out);
-    for (Reply item : items) {
+    for (RespReply item : items) {
       write(item, out);
     }
   }

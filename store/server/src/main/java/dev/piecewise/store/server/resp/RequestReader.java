@@ -52,12 +52,12 @@ public final class RequestReader {
   private int wordBytesLeft;
 
   /** The next whole request, or null once {@code in} is used up. */
-  public Request next(ByteBuf in) {
-    Request request = wordsLeft == 0 && lineLength == 0 ? small.read(in) : null;
-    while (request == null && in.isReadable()) {
-      request = wordBytesLeft > 0 ? readWord(in) : readLine(in);
+  public RespRequest next(ByteBuf in) {
+    RespRequest respRequest = wordsLeft == 0 && lineLength == 0 ? small.read(in) : null;
+    while (respRequest == null && in.isReadable()) {
+      respRequest = wordBytesLeft > 0 ? readWord(in) : readLine(in);
     }
-    return request;
+    return respRequest;
   }
 
   /** The memory taken by the request that is not yet whole. */
@@ -75,11 +75,11 @@ public final class RequestReader {
     return bytes;
   }
 
-  private Request readLine(ByteBuf in) {
+  private RespRequest readLine(ByteBuf in) {
     int untilEnd = in.bytesBefore((byte) '\n');
     int count = untilEnd < 0 ? in.readableBytes() : untilEnd;
     if (count > MAX_LINE_BYTES - lineLength) {
-      return new Request.Malformed("too big inline request");
+      return new RespRequest.Malformed("too big inline request");
     }
     if (lineLength + count > line.length) {
       line = Arrays.copyOf(line, Math.min(MAX_LINE_BYTES, 2 * (lineLength + count)));
@@ -98,24 +98,24 @@ public final class RequestReader {
     return length > 0 && line[0] == '*' ? startRequest(length) : InlineRequest.parse(line, length);
   }
 
-  private Request startRequest(int headerLength) {
+  private RespRequest startRequest(int headerLength) {
     int count = lengthIn(headerLength);
     if (count == NOT_A_LENGTH) {
-      return new Request.Malformed("invalid multibulk length");
+      return new RespRequest.Malformed("invalid multibulk length");
     }
     wordsLeft = Math.max(count, 0);
     oversized = null;
     return null;
   }
 
-  private Request startWord(int headerLength) {
+  private RespRequest startWord(int headerLength) {
     char type = headerLength == 0 ? '\r' : (char) (line[0] & 0xff);
     if (type != '$') {
-      return new Request.Malformed("expected '$', got '" + type + "'");
+      return new RespRequest.Malformed("expected '$', got '" + type + "'");
     }
     int length = lengthIn(headerLength);
     if (length < 0) {
-      return new Request.Malformed("invalid bulk length");
+      return new RespRequest.Malformed("invalid bulk length");
     }
     if (oversized == null && words.size() == 1 && wordsLeft >= MAX_WORDS) {
       oversized = "request has more than " + MAX_WORDS + " arguments";
@@ -133,7 +133,7 @@ public final class RequestReader {
     return null;
   }
 
-  private Request readWord(ByteBuf in) {
+  private RespRequest readWord(ByteBuf in) {
     if (wordBytesLeft > 2) {
       int count = Math.min(wordBytesLeft - 2, in.readableBytes());
       if (word == null) {
@@ -149,12 +149,12 @@ public final class RequestReader {
       return null;
     }
     if (in.readByte() != (wordBytesLeft == 2 ? '\r' : '\n')) {
-      return new Request.Malformed("bulk string is longer than it was said to be");
+      return new RespRequest.Malformed("bulk string is longer than it was said to be");
     }
     return --wordBytesLeft == 0 ? endWord() : null;
   }
 
-  private Request endWord() {
+  private RespRequest endWord() {
     if (word != null) {
       words.add(Bytes.wrap(word));
       word = null;
@@ -162,13 +162,14 @@ public final class RequestReader {
     if (--wordsLeft > 0) {
       return null;
     }
-    Request request =
+    RespRequest respRequest =
         oversized == null
-            ? new Request.Words(List.copyOf(words))
-            : new Request.Oversized(words.isEmpty() ? Bytes.EMPTY : words.getFirst(), oversized);
+            ? new RespRequest.Words(List.copyOf(words))
+            : new RespRequest.Oversized(
+                words.isEmpty() ? Bytes.EMPTY : words.getFirst(), oversized);
     words = new ArrayList<>();
     requestBytes = 0;
-    return request;
+    return respRequest;
   }
 
   /** The number that follows the first byte of the line. */

@@ -18,7 +18,7 @@ final class SmallRequest {
   private int position;
 
   /** Null, with nothing consumed, if the next request is of any other kind. */
-  Request read(ByteBuf in) {
+  RespRequest read(ByteBuf in) {
     end = Math.min(in.readableBytes(), MOST_BYTES);
     position = 0;
     in.getBytes(in.readerIndex(), bytes, 0, end);
@@ -37,7 +37,7 @@ final class SmallRequest {
       words[index] = Bytes.wrap(Arrays.copyOfRange(bytes, from, from + length));
     }
     in.skipBytes(position);
-    return new Request.Words(List.of(words));
+    return new RespRequest.Words(List.of(words));
   }
 
   private int length(char type) {

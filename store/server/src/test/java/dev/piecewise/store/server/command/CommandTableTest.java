@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -87,7 +87,7 @@ class CommandTableTest {
 
   @Test
   void anyWordsParseToSomething() {
-    var names = (Reply.Array) ((Call.Local) parse("COMMAND LIST")).reply();
+    var names = (RespReply.Array) ((Call.Local) parse("COMMAND LIST")).reply();
     List<String> arguments =
         List.of(
             "",
@@ -106,9 +106,9 @@ class CommandTableTest {
             "info",
             "\u00ff");
     var random = new Random(1);
-    for (Reply name : names.items()) {
+    for (RespReply name : names.items()) {
       for (int round = 0; round < 5_000; round++) {
-        var words = new ArrayList<>(List.of(((Reply.Bulk) name).bytes()));
+        var words = new ArrayList<>(List.of(((RespReply.Bulk) name).bytes()));
         random
             .ints(random.nextInt(7), 0, arguments.size())
             .forEach(index -> words.add(Bytes.of(arguments.get(index))));
@@ -123,7 +123,7 @@ class CommandTableTest {
     assertThat(glob.matches(Bytes.of("a".repeat(1_024)))).isFalse();
   }
 
-  private Parsed parse(String command) {
+  private ParsedRequest parse(String command) {
     return table.parse(Stream.of(command.split(" ")).map(Bytes::of).toList());
   }
 }

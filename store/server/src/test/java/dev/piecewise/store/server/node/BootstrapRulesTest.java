@@ -2,13 +2,13 @@ package dev.piecewise.store.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.server.node.Affiliation.Bound;
-import dev.piecewise.store.server.node.Affiliation.Prepared;
-import dev.piecewise.store.server.node.Affiliation.Unbound;
 import dev.piecewise.store.server.node.BootstrapRules.Accept;
 import dev.piecewise.store.server.node.BootstrapRules.Decision;
 import dev.piecewise.store.server.node.BootstrapRules.Refuse;
 import dev.piecewise.store.server.node.BootstrapRules.Undecided;
+import dev.piecewise.store.server.node.ClusterBinding.Bound;
+import dev.piecewise.store.server.node.ClusterBinding.Prepared;
+import dev.piecewise.store.server.node.ClusterBinding.Unbound;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,18 +28,18 @@ class BootstrapRulesTest {
   private static final Bound OTHER = boundTo('b');
 
   private static Prepared prepared(char founding, int node) {
-    return new Prepared(new Founding(String.valueOf(founding).repeat(15) + node, 60));
+    return new Prepared(new ClusterIdentity(String.valueOf(founding).repeat(15) + node, 60));
   }
 
   private static Bound boundTo(char founding) {
     return new Bound(
-        new Founding(String.valueOf(founding).repeat(16), 60),
+        new ClusterIdentity(String.valueOf(founding).repeat(16), 60),
         NODES.stream().map(node -> prepared(founding, node).proposal().id()).toList());
   }
 
   /** {@code heard} has a bit for each node that answers. */
-  private static Decision decide(int node, List<Affiliation> folders, int heard) {
-    var answers = new HashMap<Integer, Affiliation>();
+  private static Decision decide(int node, List<ClusterBinding> folders, int heard) {
+    var answers = new HashMap<Integer, ClusterBinding>();
     NODES.stream()
         .filter(other -> other == node || (heard & (1 << other)) != 0)
         .forEach(other -> answers.put(other, folders.get(other)));
@@ -48,19 +48,19 @@ class BootstrapRulesTest {
 
   @Test
   void noFolderIsBoundToTheWrongFounding() {
-    var seen = new HashSet<List<Affiliation>>();
+    var seen = new HashSet<List<ClusterBinding>>();
     forEveryMix(List.of(), seen);
 
     assertThat(seen).hasSizeGreaterThan(5 * 5 * 5 * 5);
   }
 
-  private void forEveryMix(List<Affiliation> first, Set<List<Affiliation>> seen) {
+  private void forEveryMix(List<ClusterBinding> first, Set<List<ClusterBinding>> seen) {
     int node = first.size();
     if (node == NODES.size()) {
       explore(first, seen);
       return;
     }
-    for (Affiliation folder :
+    for (ClusterBinding folder :
         List.of(new Unbound(), prepared('c', node), prepared('a', node), EARLIER, OTHER)) {
       var longer = new ArrayList<>(first);
       longer.add(folder);
@@ -68,7 +68,7 @@ class BootstrapRulesTest {
     }
   }
 
-  private void explore(List<Affiliation> folders, Set<List<Affiliation>> seen) {
+  private void explore(List<ClusterBinding> folders, Set<List<ClusterBinding>> seen) {
     if (!seen.add(folders)) {
       return;
     }
@@ -84,7 +84,7 @@ class BootstrapRulesTest {
     }
   }
 
-  private static void assertRightful(List<Affiliation> folders, int node, Bound bound) {
+  private static void assertRightful(List<ClusterBinding> folders, int node, Bound bound) {
     switch (folders.get(node)) {
       case Bound own -> assertThat(bound).as("a bound folder stays so").isEqualTo(own);
       case Prepared own -> {
@@ -104,7 +104,7 @@ class BootstrapRulesTest {
 
   @Test
   void preparedFoundersAllEndInOneFoundingWithANewId() {
-    var folders = new ArrayList<Affiliation>();
+    var folders = new ArrayList<ClusterBinding>();
     NODES.forEach(node -> folders.add(prepared('a', node)));
     folders.set(0, ((Accept) decide(0, folders, EVERYONE)).bound());
     // Any member can pass the founding on, so the first may die now.
@@ -117,7 +117,7 @@ class BootstrapRulesTest {
 
   @Test
   void aStaleFolderAtTheFirstStartIsRefusedAndTheOthersWait() {
-    List<Affiliation> folders =
+    List<ClusterBinding> folders =
         List.of(EARLIER, prepared('c', 1), prepared('c', 2), prepared('c', 3));
 
     assertThat(decide(0, folders, EVERYONE)).isInstanceOf(Refuse.class);
@@ -127,7 +127,7 @@ class BootstrapRulesTest {
 
   @Test
   void halfOfTheNodesAreNotEnoughToConfirmAFounding() {
-    List<Affiliation> folders = List.of(EARLIER, EARLIER, OTHER, OTHER);
+    List<ClusterBinding> folders = List.of(EARLIER, EARLIER, OTHER, OTHER);
 
     assertThat(decide(0, folders, 0b0011)).isInstanceOf(Undecided.class);
     assertThat(decide(0, folders, EVERYONE)).isInstanceOf(Refuse.class);
@@ -135,7 +135,7 @@ class BootstrapRulesTest {
 
   @Test
   void theOneSurvivorGivesItsFoundingToEmptyFoldersOnceAllAnswer() {
-    List<Affiliation> folders = List.of(new Unbound(), new Unbound(), new Unbound(), EARLIER);
+    List<ClusterBinding> folders = List.of(new Unbound(), new Unbound(), new Unbound(), EARLIER);
 
     assertThat(decide(0, folders, EVERYONE)).isEqualTo(new Accept(EARLIER));
     assertThat(decide(0, folders, 0b1011)).isInstanceOf(Undecided.class);
@@ -143,8 +143,8 @@ class BootstrapRulesTest {
 
   @Test
   void foundersWithDifferentRetentionTimesFoundNothing() {
-    var longer = new Prepared(new Founding("f".repeat(16), 61));
-    List<Affiliation> folders =
+    var longer = new Prepared(new ClusterIdentity("f".repeat(16), 61));
+    List<ClusterBinding> folders =
         List.of(prepared('c', 0), prepared('c', 1), prepared('c', 2), longer);
 
     assertThat(((Undecided) decide(0, folders, EVERYONE)).reason()).contains("[60, 60, 60, 61]");

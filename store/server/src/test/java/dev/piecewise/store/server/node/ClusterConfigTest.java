@@ -3,8 +3,8 @@ package dev.piecewise.store.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.store.ShardMap.Owner;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,7 @@ class ClusterConfigTest {
       """;
 
   private static List<Owner> spread(int shards, int nodes) {
-    return Layout.spread(shards, IntStream.range(0, nodes).boxed().toList()).owners();
+    return InitialPlacement.spread(shards, IntStream.range(0, nodes).boxed().toList()).owners();
   }
 
   private static int unevenness(int[] counts) {
@@ -87,10 +87,10 @@ class ClusterConfigTest {
   @Test
   void aNodeMayTakeTheAddressOfOneThatIsNotYetRemoved() {
     ClusterConfig config = Json.read(FILE, ClusterConfig.class);
-    var dead = new Member(2, 1, config.node(1).addresses(), Member.Role.HOLDER);
-    Chart chart = config.foundingChart().with(new Chart(1, List.of(dead), List.of()));
+    var dead = new ClusterMember(2, 1, config.node(1).addresses(), ClusterMember.Role.HOLDER);
+    Topology topology = config.foundingChart().with(new Topology(1, List.of(dead), List.of()));
 
-    ClusterConfig charted = config.updatedBy(chart);
+    ClusterConfig charted = config.updatedBy(topology);
 
     assertThat(charted.ids()).containsExactly(0, 1, 2);
     assertThat(charted.node(1)).isEqualTo(config.node(1));

@@ -13,17 +13,17 @@ class SchemaTest {
 
   @Test
   void theBytesOfEarlierBuildsStillMeanTheSame() throws Exception {
-    Path current = Files.write(Path.of("target", "schema.txt"), Wiring.codec().schema());
+    Path current = Files.write(Path.of("target", "schema.txt"), NodeWiring.codec().schema());
 
-    assertThat(Wiring.codec().breaks(Files.readAllLines(PINNED)))
+    assertThat(NodeWiring.codec().breaks(Files.readAllLines(PINNED)))
         .as("facts that no longer hold. If no folder or peer relies on them, pin %s", current)
         .isEmpty();
   }
 
   @Test
   void everyLineOfTheTypeTableNamesATypeInUse() {
-    var unused = new TreeSet<>(Wiring.typeTable().names());
-    Wiring.codec().types().forEach(type -> unused.remove(type.getName()));
+    var unused = new TreeSet<>(NodeWiring.typeTable().names());
+    NodeWiring.codec().types().forEach(type -> unused.remove(type.getName()));
 
     assertThat(unused).as("types whose lines should now read 'NUMBER retired'").isEmpty();
   }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestReaderTest {
-  private static final Request PING = words("PING");
+  private static final RespRequest PING = words("PING");
 
   @Test
   void readsTheSameWhereverTheBytesAreCut() {
@@ -62,14 +62,14 @@ class RequestReaderTest {
         "POST / HTTP/1.1\r\n"
       })
   void noiseIsMalformed(String bytes) {
-    assertThat(read(bytes, 3)).singleElement().isInstanceOf(Request.Malformed.class);
+    assertThat(read(bytes, 3)).singleElement().isInstanceOf(RespRequest.Malformed.class);
   }
 
   @Test
   void aLineWithoutAnEndIsMalformed() {
     assertThat(read("x".repeat(RequestReader.MAX_LINE_BYTES + 1), 1_000))
         .singleElement()
-        .isInstanceOf(Request.Malformed.class);
+        .isInstanceOf(RespRequest.Malformed.class);
   }
 
   @Test
@@ -81,8 +81,12 @@ class RequestReaderTest {
             "*2\r\n" + bulk("x".repeat(RequestReader.MAX_WORD_BYTES + 1)) + bulk("y"),
             "*10\r\n" + longest.repeat(10),
             "*" + tooMany + "\r\n" + bulk("").repeat(tooMany))) {
-      List<Request> requests = read(oversized + "*1\r\n" + bulk("PING"), 4_096);
-      assertThat(requests).hasSize(2).endsWith(PING).first().isInstanceOf(Request.Oversized.class);
+      List<RespRequest> requests = read(oversized + "*1\r\n" + bulk("PING"), 4_096);
+      assertThat(requests)
+          .hasSize(2)
+          .endsWith(PING)
+          .first()
+          .isInstanceOf(RespRequest.Oversized.class);
     }
   }
 
@@ -100,15 +104,15 @@ class RequestReaderTest {
     }
   }
 
-  private static List<Request> read(String text, int piece) {
+  private static List<RespRequest> read(String text, int piece) {
     var reader = new RequestReader();
-    var requests = new ArrayList<Request>();
+    var requests = new ArrayList<RespRequest>();
     byte[] bytes = text.getBytes(ISO_8859_1);
     for (int from = 0; from < bytes.length; from += piece) {
       ByteBuf in = Unpooled.wrappedBuffer(bytes, from, Math.min(piece, bytes.length - from));
-      for (Request request; (request = reader.next(in)) != null; ) {
-        requests.add(request);
-        if (request instanceof Request.Malformed) {
+      for (RespRequest respRequest; (respRequest = reader.next(in)) != null; ) {
+        requests.add(respRequest);
+        if (respRequest instanceof RespRequest.Malformed) {
           return requests;
         }
       }
@@ -121,7 +125,7 @@ class RequestReaderTest {
     return "$" + word.length() + "\r\n" + word + "\r\n";
   }
 
-  private static Request words(String... words) {
-    return new Request.Words(Stream.of(words).map(Bytes::of).toList());
+  private static RespRequest words(String... words) {
+    return new RespRequest.Words(Stream.of(words).map(Bytes::of).toList());
   }
 }

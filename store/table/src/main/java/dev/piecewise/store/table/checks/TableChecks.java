@@ -6,19 +6,19 @@ import static dev.piecewise.machine.Crash.OLDER_DISK;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.Counterpart;
 import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.log.model.LogModel;
-import dev.piecewise.store.contracts.log.model.Logs;
+import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.contracts.table.model.AnyTableClient;
 import dev.piecewise.store.contracts.table.model.AnyTableClient.Demand;
-import dev.piecewise.store.contracts.table.model.Contents;
-import dev.piecewise.store.contracts.table.model.Tables;
+import dev.piecewise.store.contracts.table.model.TableContents;
+import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.table.TableSettings;
 import java.util.List;
 
@@ -76,28 +76,30 @@ public final class TableChecks implements Suite {
             .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
             .reachesMark("table copied", "table copy given up", "table copy resumed")
             .search(Search.deep(LARGE, 10_000, 400)),
-        progress("table.progress.copies", TWO, TWO_WRITES, RealTables.tiny(2))
+        progress("table.progress.copies", TWO, TWO_WRITES, RealTablePieces.tiny(2))
             .reachesMark("table copied")
             .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
-        progress("table.progress.deep", THREE, BUSY, RealTables.tiny(2))
+        progress("table.progress.deep", THREE, BUSY, RealTablePieces.tiny(2))
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark("table copied")
             .search(Search.deep(LARGE, 4_000, 300)),
-        progress("table.progress.throttled", THREE, BUSY, RealTables.throttled(2))
+        progress("table.progress.throttled", THREE, BUSY, RealTablePieces.throttled(2))
             .invariant("no row is behind its table's position", TableStates::noRowIsBehind)
             .reachesMark("table copied", "table copy throttled", "table copy given up")
             .search(Search.deep(LARGE, 2_000, 300)),
         Check.named("table.model-keeps-promises")
-            .of(Tables.promising(Tables.model(NAME, THREE, Contents.EMPTY), Contents.EMPTY))
-            .within(Tables.anyClient(NAME, THREE, new Demand(ONE_KEY, 2, 1, 1, 0, false)))
+            .of(
+                TablePieces.promising(
+                    TablePieces.model(NAME, THREE, TableContents.EMPTY), TableContents.EMPTY))
+            .within(TablePieces.anyClient(NAME, THREE, new Demand(ONE_KEY, 2, 1, 1, 0, false)))
             .faults(FAULTS)
             .reaches("two clients lead", TableChecks::twoClientsLead)
             .search(Search.exhaustive(SMALL.crashes(1))));
   }
 
   @Override
-  public List<Counterpart> counterparts() {
-    return List.of(RealTable.COUNTERPART);
+  public List<ModelImplementation> counterparts() {
+    return List.of(RealTableObserver.COUNTERPART);
   }
 
   private static boolean twoClientsLead(View view) {
@@ -110,15 +112,16 @@ public final class TableChecks implements Suite {
   }
 
   private static Check refinement(String name, List<Integer> nodes, Demand demand, int saveEvery) {
-    return asked(name, tables(nodes, RealTables.tiny(saveEvery)), nodes, demand)
-        .refines(Tables.model(NAME, nodes, Contents.EMPTY));
+    return asked(name, tables(nodes, RealTablePieces.tiny(saveEvery)), nodes, demand)
+        .refines(TablePieces.model(NAME, nodes, TableContents.EMPTY));
   }
 
   private static Check safety(String name, List<Integer> nodes, Demand demand, int saveEvery) {
-    Piece watched = replicas(nodes, saveEvery).watchedBy("claims to have saved", SavedClaims::new);
-    Piece tables = RealTables.stacked(watched, Logs.model(NAME, nodes));
-    return asked(name, Tables.promising(tables, Contents.EMPTY), nodes, demand)
-        .invariant("the log hears only of durable positions", SavedClaims::areTrue)
+    Piece watched =
+        replicas(nodes, saveEvery).watchedBy("claims to have saved", CheckpointMonitor::new);
+    Piece tables = RealTablePieces.stacked(watched, LogPieces.model(NAME, nodes));
+    return asked(name, TablePieces.promising(tables, TableContents.EMPTY), nodes, demand)
+        .invariant("the log hears only of durable positions", CheckpointMonitor::areTrue)
         .invariant("no row is behind its table's position", TableStates::noRowIsBehind);
   }
 
@@ -134,15 +137,16 @@ public final class TableChecks implements Suite {
   private static Check asked(String name, Piece tables, List<Integer> nodes, Demand demand) {
     return Check.named(name)
         .of(tables)
-        .within(Tables.anyClient(NAME, nodes, demand))
+        .within(TablePieces.anyClient(NAME, nodes, demand))
         .faults(FAULTS);
   }
 
   private static Piece tables(List<Integer> nodes, TableSettings settings) {
-    return RealTables.stacked(RealTables.replicas(NAME, nodes, settings), Logs.model(NAME, nodes));
+    return RealTablePieces.stacked(
+        RealTablePieces.replicas(NAME, nodes, settings), LogPieces.model(NAME, nodes));
   }
 
   private static Piece replicas(List<Integer> nodes, int saveEvery) {
-    return RealTables.replicas(NAME, nodes, RealTables.tiny(saveEvery));
+    return RealTablePieces.replicas(NAME, nodes, RealTablePieces.tiny(saveEvery));
   }
 }

@@ -5,9 +5,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.model.LogModel;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.Contents;
-import dev.piecewise.store.table.Batch;
+import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.table.StoredTable;
+import dev.piecewise.store.table.TableBatch;
 import dev.piecewise.store.table.TableReplica;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +22,15 @@ public final class TableStates {
   private TableStates() {}
 
   /** One replica, beside the commands that it has and has not applied. */
-  private record Replica(Map<Bytes, Object> rows, List<Batch> applied, List<Batch> later) {
+  private record Replica(
+      Map<Bytes, Object> rows, List<TableBatch> applied, List<TableBatch> later) {
     /** The keys whose rows are not what the applied commands would have left. */
     List<Bytes> oddKeys() {
-      Contents contents = Contents.EMPTY;
-      for (Batch batch : applied) {
-        contents = contents.after(batch.changes());
+      TableContents tableContents = TableContents.EMPTY;
+      for (TableBatch tableBatch : applied) {
+        tableContents = tableContents.after(tableBatch.changes());
       }
-      Map<Bytes, Object> exact = contents.values();
+      Map<Bytes, Object> exact = tableContents.values();
       var keys = new TreeSet<>(exact.keySet());
       keys.addAll(rows.keySet());
       return keys.stream().filter(key -> !Objects.equals(rows.get(key), exact.get(key))).toList();
@@ -79,7 +80,7 @@ public final class TableStates {
 
   private static Stream<Replica> replicas(
       View view, String log, List<Integer> nodes, List<?> committed) {
-    List<Batch> batches = committed.stream().map(Batch.class::cast).toList();
+    List<TableBatch> batches = committed.stream().map(TableBatch.class::cast).toList();
     return nodes.stream()
         .map(node -> view.disk(Table.REPLICA.at(node, log)))
         .map(

@@ -60,7 +60,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     boolean started;
     long applied;
     int untakenBytes;
-    Log.Fetch fetch;
+    Log.FetchSnapshot fetchSnapshot;
 
     /** The reign that it is in, or 0. */
     long reign;
@@ -141,22 +141,22 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
         client.untakenBytes += demand.commandBytes();
         if (position % demand.pace() == 0 || client.untakenBytes >= Log.PACE_BYTES) {
           client.untakenBytes = 0;
-          context.send(context.self(Log.REPLICA), new Log.Taken(position));
+          context.send(context.self(Log.REPLICA), new Log.Applied(position));
         }
       }
-      case Log.Lead(long reign) -> client.reign = reign;
-      case Log.Follow _ -> {
+      case Log.BecameLeader(long reign) -> client.reign = reign;
+      case Log.BecameFollower _ -> {
         client.reign = 0;
         client.unapplied = 0;
         client.asked = 0;
         client.confirmed = 0;
         client.wanted = null;
       }
-      case Log.Confirmed(_, long id) -> client.confirmed = id;
+      case Log.LeadershipConfirmed(_, long id) -> client.confirmed = id;
       case Log.Closing _ -> throw new UnexpectedInput("a log closes only when it is retired");
       case Log.SkipTo _ -> throw new UnexpectedInput("a log skips only when it is forced to");
-      case Log.Begins _ -> {}
-      case Log.Fetch fetch -> client.fetch = fetch;
+      case Log.LeadershipStart _ -> {}
+      case Log.FetchSnapshot fetchSnapshot -> client.fetchSnapshot = fetchSnapshot;
       case Log.MembersChanged(_, var members, _) -> {
         if (members.equals(client.wanted)) {
           client.wanted = null;
@@ -184,7 +184,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           }
           if (!client.started) {
             offerStart(node, client, actions);
-          } else if (client.fetch != null) {
+          } else if (client.fetchSnapshot != null) {
             offerCopy(node, client, actions);
           } else {
             offerSave(node, client, actions);
@@ -211,8 +211,8 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
   }
 
   private void offerCopy(int node, Client client, Actions actions) {
-    long copied = clients.get(client.fetch.from()).applied;
-    if (copied >= client.fetch.atLeast()) {
+    long copied = clients.get(client.fetchSnapshot.from()).applied;
+    if (copied >= client.fetchSnapshot.atLeast()) {
       actions.will("copy at " + node, context -> open(node, copied, context));
       actions.may("give up copying at " + node, context -> open(node, client.applied, context));
     } else {
@@ -227,7 +227,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           context -> {
             saves++;
             client.saved = client.applied;
-            ask(node, new Log.Saved(client.saved), context);
+            ask(node, new Log.Checkpointed(client.saved), context);
           });
     }
   }
@@ -246,7 +246,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           "confirm at " + node,
           context -> {
             confirms++;
-            ask(node, new Log.Confirm(client.reign, ++client.asked), context);
+            ask(node, new Log.ConfirmLeadership(client.reign, ++client.asked), context);
           });
     }
     if (changes < demand.changes().size()) {
@@ -263,7 +263,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
     Client client = clients.get(node);
     client.started = true;
     client.rolledBack = false;
-    client.fetch = null;
+    client.fetchSnapshot = null;
     client.applied = position;
     client.untakenBytes = 0;
     client.saved = position;

@@ -8,8 +8,8 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.machine.Shelf;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMap;
+import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   private final TreeMap<Integer, ModelReplica> replicas = new TreeMap<>();
 
   /** The commands at the positions from 1 to {@link #length}. */
-  private final Shelf<Long, Object> committed;
+  private final SpillableMap<Long, Object> committed;
 
   private long length;
 
@@ -61,7 +61,7 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   /** A log whose founders are {@code members}, with {@code spares} that may be asked to join. */
   public LogModel(String name, List<Integer> members, List<Integer> spares) {
-    this(name, members, spares, Shelves.IN_MEMORY.create(), 0);
+    this(name, members, spares, SpillableMaps.IN_MEMORY.create(), 0);
   }
 
   /**
@@ -72,7 +72,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       String name,
       List<Integer> members,
       List<Integer> spares,
-      Shelf<Long, Object> committed,
+      SpillableMap<Long, Object> committed,
       long length) {
     this.name = name;
     this.committed = committed;
@@ -134,14 +134,17 @@ public final class LogModel implements SharedModel<Log.Request> {
       return;
     }
     switch (request) {
-      case Log.Found(List<Integer> founders) -> {
+      case Log.Bootstrap(List<Integer> founders) -> {
         if (members.isEmpty()) {
           members = founders;
           involved.addAll(founders);
         }
       }
-      case Log.Listed _ -> {}
-      case Log.Corroborate _, Log.Corroborated _, Log.Canvass _, Log.Canvassed _ -> {}
+      case Log.ListedInTopology _ -> {}
+      case Log.VerifyDependency _,
+          Log.DependenciesVerified _,
+          Log.RollbackCheck _,
+          Log.RollbackCheckResult _ -> {}
       case Log.ForceRestart _, Log.ForceIfUnchanged _ ->
           throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire _ -> replica.retiring = true;
@@ -156,9 +159,9 @@ public final class LogModel implements SharedModel<Log.Request> {
         replica.advanceTo(applied);
         saved = Math.max(saved, applied);
       }
-      case Log.Taken(long position) ->
+      case Log.Applied(long position) ->
           Require.ofSender(position <= replica.applied, "a client takes only what it was given");
-      case Log.Saved(long position) -> {
+      case Log.Checkpointed(long position) -> {
         Require.ofSender(position <= replica.applied, "a client saves only what it has applied");
         saved = Math.max(saved, position);
       }
@@ -167,12 +170,12 @@ public final class LogModel implements SharedModel<Log.Request> {
           proposed.add(command);
         }
       }
-      case Log.Confirm(long reign, long id) -> {
+      case Log.ConfirmLeadership(long reign, long id) -> {
         if (replica.isIn(reign) && replica.node == leader()) {
           replica.confirmable.add(id);
         }
       }
-      case Log.KeepLead _, Log.Copied _ -> {}
+      case Log.KeepLeadership _, Log.SnapshotChunkSent _ -> {}
       case Log.ChangeMembers change -> {
         List<Integer> wanted = change.members();
         Require.ofSender(
@@ -291,7 +294,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   private void announce(ModelReplica replica, ModelContext context) {
     replica.leading = true;
     replica.hint = NOBODY;
-    tell(replica, new Log.Lead(++replica.reigns), context);
+    tell(replica, new Log.BecameLeader(++replica.reigns), context);
   }
 
   private void offerAnswers(ModelReplica replica, Actions actions) {
@@ -302,7 +305,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           "confirm " + id + " at " + replica.node,
           context -> {
             replica.confirmable.removeIf(each -> each <= id);
-            tell(replica, new Log.Confirmed(replica.reigns, id), context);
+            tell(replica, new Log.LeadershipConfirmed(replica.reigns, id), context);
           });
     }
     if (replica.wanted != null) {
@@ -336,7 +339,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           context -> {
             replica.follow(hint);
             leave(replica.node);
-            tell(replica, new Log.Follow(hint), context);
+            tell(replica, new Log.BecameFollower(hint), context);
           };
       if (hint == leader() && (supported || replica.leading)) {
         actions.will(step, follow);
@@ -347,18 +350,18 @@ public final class LogModel implements SharedModel<Log.Request> {
   }
 
   private void offerFetch(ModelReplica replica, Actions actions) {
-    for (long position : actions.among(Long.class, new Positions(replica.applied + 1, saved))) {
+    for (long position : actions.among(Long.class, new PositionRange(replica.applied + 1, saved))) {
       for (int from : involved) {
         if (from == replica.node) {
           continue;
         }
-        var fetch = new Log.Fetch(from, position);
+        var fetchSnapshot = new Log.FetchSnapshot(from, position);
         String step = "fetch " + position + " from " + from + " at " + replica.node;
         Consumer<ModelContext> ask =
             context -> {
               replica.open = false;
-              replica.owed = fetch.atLeast();
-              tell(replica, fetch, context);
+              replica.owed = fetchSnapshot.atLeast();
+              tell(replica, fetchSnapshot, context);
             };
         if (position == replica.owed && replicas.get(from).applied >= position) {
           actions.will(step, ask);

@@ -7,9 +7,9 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Outcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,29 +22,29 @@ import java.util.TreeSet;
  */
 public final class AnyOperator implements SharedModel<Placement.Answer> {
   private final List<Integer> nodes;
-  private final List<List<Change>> menus;
-  private final List<Change> changes = new ArrayList<>();
+  private final List<List<TopologyChange>> menus;
+  private final List<TopologyChange> changes = new ArrayList<>();
   private final int window;
-  private final TreeMap<Long, Outcome> outcomes = new TreeMap<>();
+  private final TreeMap<Long, ChangeOutcome> outcomes = new TreeMap<>();
 
   /**
    * The ids whose timers have fired. Asking without a pause would starve everyone else's timers.
    */
   private final TreeSet<Long> overdue = new TreeSet<>();
 
-  public AnyOperator(List<Integer> nodes, List<List<Change>> menus, int window) {
+  public AnyOperator(List<Integer> nodes, List<List<TopologyChange>> menus, int window) {
     this.nodes = List.copyOf(nodes);
     this.menus = menus.stream().map(List::copyOf).toList();
     this.window = window;
   }
 
   /** Those that are known so far, in the order of their changes. */
-  public List<Outcome> outcomes() {
+  public List<ChangeOutcome> outcomes() {
     return List.copyOf(outcomes.values());
   }
 
   /** Those that it has asked for. */
-  public List<Change> changes() {
+  public List<TopologyChange> changes() {
     return List.copyOf(changes);
   }
 
@@ -55,7 +55,7 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
   @Override
   public void receive(Placement.Answer answer, Context context) {
     Require.ofSender(answer.id() < changes.size(), "only what was asked is answered");
-    Outcome before = outcomes.put(answer.id(), answer.outcome());
+    ChangeOutcome before = outcomes.put(answer.id(), answer.outcome());
     Require.ofSender(before == null || before.equals(answer.outcome()), "an id has one outcome");
     context.cancel(answer.id());
     overdue.remove(answer.id());
@@ -78,7 +78,7 @@ public final class AnyOperator implements SharedModel<Placement.Answer> {
   }
 
   private void askForNext(ModelContext step) {
-    List<Change> menu = menus.get(changes.size());
+    List<TopologyChange> menu = menus.get(changes.size());
     changes.add(menu.size() == 1 ? menu.getFirst() : step.choose(menu));
     ask(changes.size() - 1, step);
   }

@@ -7,12 +7,12 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.store.contracts.placement.Change;
-import dev.piecewise.store.contracts.placement.Chart;
-import dev.piecewise.store.contracts.placement.Member;
-import dev.piecewise.store.contracts.placement.Outcome;
-import dev.piecewise.store.contracts.placement.Outcome.Reason;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome.Reason;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,32 +24,33 @@ import java.util.TreeMap;
  * a shard that is being split undergoes nothing else in between.
  *
  * <p>It does not know where replicas are, or which nodes are down: repairs and the balancer change
- * the first at any time, and nobody can be sure of the second. {@link NeededReplicas} covers those.
+ * the first at any time, and nobody can be sure of the second. {@link SafeRetirementMonitor} covers
+ * those.
  */
 public final class PlacementModel implements SharedModel<Placement.Ask> {
   private static final class Request {
-    final Change change;
+    final TopologyChange topologyChange;
 
     /** Everyone who has asked, and so may be answered at any time. */
     final List<Ref<Placement.Answer>> clients = new ArrayList<>();
 
     /** What it ends with if it is not rolled back; null until it has begun. */
-    Outcome intended;
+    ChangeOutcome intended;
 
-    Outcome outcome;
+    ChangeOutcome changeOutcome;
 
-    Request(Change change) {
-      this.change = change;
+    Request(TopologyChange topologyChange) {
+      this.topologyChange = topologyChange;
     }
   }
 
-  private final Estate estate;
+  private final ModelTopology modelTopology;
   private final TreeMap<Long, Request> requests = new TreeMap<>();
   private boolean nodesMaySeemDown = true;
 
   /** Starts from a chart in which no split is under way. Groups have so many replicas. */
-  public PlacementModel(Chart chart, int replicas) {
-    estate = new Estate(chart, replicas);
+  public PlacementModel(Topology topology, int replicas) {
+    modelTopology = new ModelTopology(topology, replicas);
   }
 
   PlacementModel withoutExcuses() {
@@ -61,7 +62,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
   public void receive(Placement.Ask ask, Context context) {
     Require.ofSender(ask.client().node() == context.self().node(), "a client uses its own desk");
     Request request = requests.computeIfAbsent(ask.id(), _ -> new Request(ask.change()));
-    Require.ofSender(request.change.equals(ask.change()), "an id names one change");
+    Require.ofSender(request.topologyChange.equals(ask.change()), "an id names one change");
     if (!request.clients.contains(ask.client())) {
       request.clients.add(ask.client());
     }
@@ -74,18 +75,18 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
   public void offer(Actions actions) {
     for (long id : actions.among(Long.class, requests.keySet())) {
       Request request = requests.get(id);
-      if (request.outcome != null) {
+      if (request.changeOutcome != null) {
         offerAnswers(id, request, actions);
       } else if (request.intended != null) {
         actions.will("finish " + id, step -> finish(request, step));
-      } else if (!isHeldUp(request.change)) {
+      } else if (!isHeldUp(request.topologyChange)) {
         actions.will("begin " + id, step -> begin(request, step));
       }
     }
   }
 
   private static void offerAnswers(long id, Request request, Actions actions) {
-    var answer = new Placement.Answer(id, request.outcome);
+    var answer = new Placement.Answer(id, request.changeOutcome);
     for (Ref<Placement.Answer> client : request.clients) {
       actions.will(
           "answer " + id + " to " + client,
@@ -93,82 +94,90 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
     }
   }
 
-  private boolean isHeldUp(Change change) {
-    return change instanceof Change.OfShard wanted
+  private boolean isHeldUp(TopologyChange topologyChange) {
+    return topologyChange instanceof TopologyChange.OfShard wanted
         && requests.values().stream()
             .anyMatch(
                 other ->
                     other.intended != null
-                        && other.change instanceof Change.Split split
+                        && other.topologyChange instanceof TopologyChange.Split split
                         && split.shard() == wanted.shard());
   }
 
   private void begin(Request request, ModelContext step) {
-    request.outcome = estate.foregone(request.change).orElse(null);
-    if (request.outcome != null) {
+    request.changeOutcome = modelTopology.foregone(request.topologyChange).orElse(null);
+    if (request.changeOutcome != null) {
       return;
     }
-    var excuses = new ArrayList<>(List.of(Optional.<Outcome>empty()));
+    var excuses = new ArrayList<>(List.of(Optional.<ChangeOutcome>empty()));
     if (nodesMaySeemDown) {
-      excusesFor(request.change).forEach(excuse -> excuses.add(Optional.of(excuse)));
+      excusesFor(request.topologyChange).forEach(excuse -> excuses.add(Optional.of(excuse)));
     }
-    request.outcome = step.choose(excuses).orElse(null);
-    if (request.outcome != null) {
+    request.changeOutcome = step.choose(excuses).orElse(null);
+    if (request.changeOutcome != null) {
       return;
     }
-    switch (request.change) {
-      case Change.Split split -> request.intended = estate.plan(split);
-      case Change.Drain(int node) -> request.intended = estate.assign(node, Member.Role.DRAINED);
-      case Change.Undrain(int node) -> request.outcome = estate.assign(node, Member.Role.HOLDER);
-      case Change.Remove(int node) ->
-          request.outcome =
+    switch (request.topologyChange) {
+      case TopologyChange.Split split -> request.intended = modelTopology.plan(split);
+      case TopologyChange.Drain(int node) ->
+          request.intended = modelTopology.assign(node, ClusterMember.Role.DRAINED);
+      case TopologyChange.Undrain(int node) ->
+          request.changeOutcome = modelTopology.assign(node, ClusterMember.Role.HOLDER);
+      case TopologyChange.Remove(int node) ->
+          request.changeOutcome =
               isDraining(node)
-                  ? new Outcome.Refused(Reason.NOT_DRAINED, node)
-                  : estate.assign(node, Member.Role.REMOVED);
-      case Change.Join join -> request.outcome = estate.admit(join);
-      case Change.Move _, Change.Unpin _, Change.DeclareLost _, Change.SplitAgain _ ->
-          request.outcome = new Outcome.Done();
+                  ? new ChangeOutcome.Refused(Reason.NOT_DRAINED, node)
+                  : modelTopology.assign(node, ClusterMember.Role.REMOVED);
+      case TopologyChange.Join join -> request.changeOutcome = modelTopology.admit(join);
+      case TopologyChange.Move _,
+          TopologyChange.Unpin _,
+          TopologyChange.DeclareLost _,
+          TopologyChange.SplitAgain _ ->
+          request.changeOutcome = new ChangeOutcome.Done();
     }
   }
 
   private boolean isDraining(int node) {
     return requests.values().stream()
-        .anyMatch(other -> other.intended != null && other.change.equals(new Change.Drain(node)));
+        .anyMatch(
+            other ->
+                other.intended != null
+                    && other.topologyChange.equals(new TopologyChange.Drain(node)));
   }
 
   /** The ways in which a sound request may fail, since nodes seem to be down. */
-  private List<Outcome> excusesFor(Change change) {
-    var tooFew = new Outcome.Refused(Reason.TOO_FEW_NODES, estate.groupSize());
-    return switch (change) {
-      case Change.Split(int shard, _) ->
-          List.of(new Outcome.Refused(Reason.SHARD_DOWN, shard), tooFew);
-      case Change.Move(int shard, List<Integer> to) -> {
-        var excuses = new ArrayList<Outcome>();
-        excuses.add(new Outcome.RolledBack());
-        excuses.add(new Outcome.Refused(Reason.SHARD_DOWN, shard));
-        to.forEach(node -> excuses.add(new Outcome.Refused(Reason.NODE_DOWN, node)));
+  private List<ChangeOutcome> excusesFor(TopologyChange topologyChange) {
+    var tooFew = new ChangeOutcome.Refused(Reason.TOO_FEW_NODES, modelTopology.groupSize());
+    return switch (topologyChange) {
+      case TopologyChange.Split(int shard, _) ->
+          List.of(new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard), tooFew);
+      case TopologyChange.Move(int shard, List<Integer> to) -> {
+        var excuses = new ArrayList<ChangeOutcome>();
+        excuses.add(new ChangeOutcome.RolledBack());
+        excuses.add(new ChangeOutcome.Refused(Reason.SHARD_DOWN, shard));
+        to.forEach(node -> excuses.add(new ChangeOutcome.Refused(Reason.NODE_DOWN, node)));
         yield excuses;
       }
-      case Change.Drain _ -> List.of(tooFew);
-      case Change.Unpin _,
-          Change.Undrain _,
-          Change.Remove _,
-          Change.SplitAgain _,
-          Change.DeclareLost _,
-          Change.Join _ ->
+      case TopologyChange.Drain _ -> List.of(tooFew);
+      case TopologyChange.Unpin _,
+          TopologyChange.Undrain _,
+          TopologyChange.Remove _,
+          TopologyChange.SplitAgain _,
+          TopologyChange.DeclareLost _,
+          TopologyChange.Join _ ->
           List.of();
     };
   }
 
   private void finish(Request request, ModelContext step) {
     boolean made =
-        request.change instanceof Change.Drain(int node)
-            ? estate.isDrained(node)
+        request.topologyChange instanceof TopologyChange.Drain(int node)
+            ? modelTopology.isDrained(node)
             : !(nodesMaySeemDown && step.chooseBoolean());
-    if (made && request.change instanceof Change.Split split) {
-      estate.divide(split.shard(), (Outcome.Split) request.intended);
+    if (made && request.topologyChange instanceof TopologyChange.Split split) {
+      modelTopology.divide(split.shard(), (ChangeOutcome.Split) request.intended);
     }
-    request.outcome = made ? request.intended : new Outcome.RolledBack();
+    request.changeOutcome = made ? request.intended : new ChangeOutcome.RolledBack();
     request.intended = null;
   }
 }

@@ -5,8 +5,8 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Spontaneous;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Fellow.Stance;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
@@ -34,14 +34,14 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   private final Ref<Shard.Reply> self;
 
   /** The errands that are yet to be made up, by number. */
-  private final TreeMap<Integer, Repertoire> undrawn = new TreeMap<>();
+  private final TreeMap<Integer, RandomWorkItem> undrawn = new TreeMap<>();
 
   private ShardMap map;
 
   /** What it has sent to one shard about one attempt, and what it has heard. */
   private static final class Call {
-    final Attempt attempt;
-    final Errand.Routed routed;
+    final AttemptId attemptId;
+    final ShardWorkItem.Routed routed;
 
     /** All the calls of its attempt. */
     final List<Call> parts;
@@ -50,36 +50,39 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
     int decisions;
     boolean withdrawn;
     boolean answered;
-    Stance stance;
+    VoteKind voteKind;
 
-    Call(Attempt attempt, Errand.Routed routed, List<Call> parts) {
+    Call(AttemptId attemptId, ShardWorkItem.Routed routed, List<Call> parts) {
       this.parts = parts;
-      this.attempt = attempt;
+      this.attemptId = attemptId;
       this.routed = routed;
     }
 
     String name() {
-      return attempt + " at slot " + routed.slot();
+      return attemptId + " at slot " + routed.slot();
     }
   }
 
-  public AnyCoordinator(Ref<Shard.Reply> self, ShardMap map, List<Errand> errands, Habits habits) {
+  public AnyCoordinator(
+      Ref<Shard.Reply> self, ShardMap map, List<ShardWorkItem> errands, Habits habits) {
     this.map = map;
     this.habits = habits;
     this.self = self;
     for (int number = 0; number < errands.size(); number++) {
-      if (errands.get(number) instanceof Repertoire repertoire) {
-        undrawn.put(number, repertoire);
+      if (errands.get(number) instanceof RandomWorkItem randomWorkItem) {
+        undrawn.put(number, randomWorkItem);
       } else {
         takeOn(errands.get(number), number);
       }
     }
   }
 
-  private void takeOn(Errand errand, int number) {
-    var attempt = new Attempt(errand.stamp(), self.node(), number);
+  private void takeOn(ShardWorkItem shardWorkItem, int number) {
+    var attemptId = new AttemptId(shardWorkItem.stamp(), self.node(), number);
     var parts = new ArrayList<Call>();
-    errand.requests(attempt, self).forEach(it -> parts.add(new Call(attempt, it, parts)));
+    shardWorkItem
+        .requests(attemptId, self)
+        .forEach(it -> parts.add(new Call(attemptId, it, parts)));
     calls.addAll(parts);
   }
 
@@ -94,8 +97,8 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   /** How many attempts across shards it knows to have committed. */
   public long commits() {
     return calls.stream()
-        .filter(call -> call.parts.size() > 1 && allSay(call.parts, Stance.YES))
-        .map(call -> call.attempt)
+        .filter(call -> call.parts.size() > 1 && allSay(call.parts, VoteKind.YES))
+        .map(call -> call.attemptId)
         .distinct()
         .count();
   }
@@ -103,10 +106,10 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   @Override
   public void receive(Shard.Reply reply, Context context) {
     switch (reply) {
-      case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), Stance.of(voted.vote()));
+      case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), VoteKind.of(voted.vote()));
       case Shard.Forgotten forgotten -> heard(forgotten.attempt(), forgotten.slot(), null);
       case Shard.Keys keys -> heard(keys.attempt(), null, null);
-      case Shard.CitableVote it -> receive(it.voted(), context);
+      case Shard.VotedWithPosition it -> receive(it.voted(), context);
       case Shard.Counted counted -> heard(counted.attempt(), null, null);
       case Shard.Rerouted(ShardMap.Range route) -> map = map.with(route);
       case Shard.Hint _ -> {}
@@ -147,12 +150,12 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   private void withdraw(Call call, Shard.Prepare prepare, Context context) {
     call.withdrawn = true;
-    send(call, new Shard.Withdraw(call.attempt, call.routed.slot(), prepare.client()), context);
+    send(call, new Shard.Withdraw(call.attemptId, call.routed.slot(), prepare.client()), context);
   }
 
   private void decide(Call call, Context context) {
     call.decisions++;
-    send(call, new Shard.Decide(call.attempt, allSay(call.parts, Stance.YES)), context);
+    send(call, new Shard.Decide(call.attemptId, allSay(call.parts, VoteKind.YES)), context);
   }
 
   private void send(Call call, Shard.Request request, Context context) {
@@ -160,11 +163,11 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
     context.send(Shard.at(context.choose(owner.nodes()), owner.shard()), request);
   }
 
-  private void heard(Attempt attempt, Integer slot, Stance stance) {
+  private void heard(AttemptId attemptId, Integer slot, VoteKind voteKind) {
     for (Call call : calls) {
-      if (call.attempt.equals(attempt) && (slot == null || slot == call.routed.slot())) {
+      if (call.attemptId.equals(attemptId) && (slot == null || slot == call.routed.slot())) {
         call.answered = true;
-        call.stance = stance == null ? call.stance : stance;
+        call.voteKind = voteKind == null ? call.voteKind : voteKind;
       }
     }
   }
@@ -190,17 +193,17 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   }
 
   private boolean isDecided(Call call) {
-    return call.parts.stream().anyMatch(part -> part.stance == Stance.NO)
-        || call.parts.stream().allMatch(part -> part.stance != null)
+    return call.parts.stream().anyMatch(part -> part.voteKind == VoteKind.NO)
+        || call.parts.stream().allMatch(part -> part.voteKind != null)
         || (habits.withdraws() && call.requests > 0 && cannotWrite(call.parts));
   }
 
   private static boolean cannotWrite(List<Call> parts) {
-    return parts.stream().anyMatch(part -> part.stance == Stance.DECLINED)
+    return parts.stream().anyMatch(part -> part.voteKind == VoteKind.DECLINED)
         || parts.stream().noneMatch(it -> ((Shard.Prepare) it.routed.request()).part().mayWrite());
   }
 
-  private static boolean allSay(List<Call> parts, Stance stance) {
-    return parts.stream().allMatch(part -> part.stance == stance);
+  private static boolean allSay(List<Call> parts, VoteKind voteKind) {
+    return parts.stream().allMatch(part -> part.voteKind == voteKind);
   }
 }

@@ -1,7 +1,7 @@
 package dev.piecewise.store.contracts.shard.model;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,13 +14,14 @@ import java.util.function.Consumer;
 final class KeyIndex<N extends Comparable<N>, T> {
   private final Map<Bytes, NavigableMap<N, T>> byKey = new HashMap<>();
 
-  void add(Part part, N name, T thing) {
-    forEachKey(part, key -> byKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, thing));
+  void add(Subtransaction subtransaction, N name, T thing) {
+    forEachKey(
+        subtransaction, key -> byKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, thing));
   }
 
-  void remove(Part part, N name) {
+  void remove(Subtransaction subtransaction, N name) {
     forEachKey(
-        part,
+        subtransaction,
         key -> {
           NavigableMap<N, T> things = byKey.get(key);
           if (things != null && things.remove(name) != null && things.isEmpty()) {
@@ -35,12 +36,12 @@ final class KeyIndex<N extends Comparable<N>, T> {
   }
 
   /** Visits those that have a key or an id in common with a part, once for each that they have. */
-  void forEachMeeting(Part part, Consumer<T> action) {
-    forEachKey(part, key -> at(key).forEach(action));
+  void forEachMeeting(Subtransaction subtransaction, Consumer<T> action) {
+    forEachKey(subtransaction, key -> at(key).forEach(action));
   }
 
-  private static void forEachKey(Part part, Consumer<Bytes> action) {
-    part.claim().ifPresent(claim -> action.accept(claim.id()));
-    part.ops().forEach(op -> action.accept(op.key()));
+  private static void forEachKey(Subtransaction subtransaction, Consumer<Bytes> action) {
+    subtransaction.claim().ifPresent(idClaim -> action.accept(idClaim.id()));
+    subtransaction.ops().forEach(op -> action.accept(op.key()));
   }
 }

@@ -8,21 +8,21 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.machine.Shelf;
-import dev.piecewise.machine.Shelves;
+import dev.piecewise.machine.SpillableMap;
+import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.machine.UnexpectedInput;
-import dev.piecewise.store.contracts.ops.Cell;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Attempt;
-import dev.piecewise.store.contracts.shard.Cursors;
-import dev.piecewise.store.contracts.shard.Fellow;
-import dev.piecewise.store.contracts.shard.Fellow.Stance;
-import dev.piecewise.store.contracts.shard.Judge;
-import dev.piecewise.store.contracts.shard.Part;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Span;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,8 +43,8 @@ import java.util.stream.IntStream;
  * rely on them. It knows nothing of locks or escrow: a vote may be cast whenever it commutes with
  * all the undecided ones, and refused at any time. A read goes before the votes that are untold.
  *
- * <p>The whole {@link Lineage} shares one set of keys, ids and votes, so a split cannot lose or
- * double any of them. It only changes who has to be asked.
+ * <p>The whole {@link SplitLineage} shares one set of keys, ids and votes, so a split cannot lose
+ * or double any of them. It only changes who has to be asked.
  *
  * <p>Every replica serves, and crashes change nothing. A request that a real shard drops, because
  * it reached a follower or a leader that died, looks from outside like one that the network lost.
@@ -64,115 +64,126 @@ public final class ShardModel implements SharedModel<Object> {
     }
   }
 
-  private final Lineage lineage;
+  private final SplitLineage splitLineage;
   private final int lastGeneration;
   private final boolean thins;
 
   /** By attempt, and then by slot. */
-  private final Shelf<Attempt, SortedMap<Integer, Ballot>> ballots;
+  private final SpillableMap<AttemptId, SortedMap<Integer, ModelVote>> ballots;
 
   /** The votes that wait for a decision. */
-  private final SortedMap<PartName, Held> held = new TreeMap<>();
+  private final SortedMap<SubtransactionId, HeldVote> held = new TreeMap<>();
 
-  private final KeyIndex<PartName, Held> heldByKey = new KeyIndex<>();
+  private final KeyIndex<SubtransactionId, HeldVote> heldByKey = new KeyIndex<>();
 
   /** Those that reads have to reckon with. An attempt cannot commit while its vote is untold. */
-  private final KeyIndex<PartName, Held> toldByKey = new KeyIndex<>();
+  private final KeyIndex<SubtransactionId, HeldVote> toldByKey = new KeyIndex<>();
 
-  private final Queries queries = new Queries();
-  private final Watermarks watermarks = new Watermarks();
-  private final Clearances clearances = new Clearances();
-  private final Hints hints = new Hints();
-  private final Contents contents;
-  private final List<Past> pasts = new ArrayList<>();
+  private final ModelQueries modelQueries = new ModelQueries();
+  private final ModelWatermarks modelWatermarks = new ModelWatermarks();
+  private final ModelDecidedRanges modelDecidedRanges = new ModelDecidedRanges();
+  private final ModelHints modelHints = new ModelHints();
+  private final ShardContents shardContents;
+  private final List<InitialShardState> pasts = new ArrayList<>();
 
   /** A shard of the founding map, which starts with those of the {@code cells} that are its own. */
-  public ShardModel(ShardMap map, int shard, Map<Bytes, Cell> cells, Aging aging) {
-    this(map, shard, aging, Shelves.IN_MEMORY);
+  public ShardModel(ShardMap map, int shard, Map<Bytes, VersionedValue> cells, Aging aging) {
+    this(map, shard, aging, SpillableMaps.IN_MEMORY);
     new TreeMap<>(cells)
         .forEach(
-            (key, cell) -> {
-              if (lineage.slots.contains(Slots.of(key))) {
-                contents.put(key, cell);
+            (key, versionedValue) -> {
+              if (splitLineage.slots.contains(Slots.of(key))) {
+                shardContents.put(key, versionedValue);
               }
             });
   }
 
   /** An empty shard. No input or step walks over what it keeps on the shelves. */
-  public ShardModel(ShardMap map, int shard, Aging aging, Shelves shelves) {
-    lineage = new Lineage(map, shard, Judge.first(aging.generationsKept()));
+  public ShardModel(ShardMap map, int shard, Aging aging, SpillableMaps spillableMaps) {
+    splitLineage = new SplitLineage(map, shard, VoteEvaluator.first(aging.generationsKept()));
     lastGeneration = aging.lastGeneration();
     thins = aging.thins();
-    ballots = shelves.create();
-    contents = new Contents(shelves);
+    ballots = spillableMaps.create();
+    shardContents = new ShardContents(spillableMaps);
   }
 
   /** Has one of the lineage's shards go on from where it was. Only before any input. */
-  public void resume(Past past) {
-    pasts.add(past);
-    lineage.resume(past);
-    watermarks.resume(past);
-    past.cleared().forEach(clearances::heard);
-    for (Past.Undecided undecided : past.undecided()) {
-      Part part = undecided.prepare().part();
-      Ballot ballot = ballot(new PartName(undecided.prepare().attempt(), part.slot()));
-      ballot.prepare = undecided.prepare();
-      watermarks.saw(ballot.attempt);
+  public void resume(InitialShardState initialShardState) {
+    pasts.add(initialShardState);
+    splitLineage.resume(initialShardState);
+    modelWatermarks.resume(initialShardState);
+    initialShardState.cleared().forEach(modelDecidedRanges::heard);
+    for (InitialShardState.Undecided undecided : initialShardState.undecided()) {
+      Subtransaction subtransaction = undecided.prepare().part();
+      ModelVote modelVote =
+          ballot(new SubtransactionId(undecided.prepare().attempt(), subtransaction.slot()));
+      modelVote.prepare = undecided.prepare();
+      modelWatermarks.saw(modelVote.attemptId);
       hold(
-          ballot.name(),
-          new Held(part, undecided.voter(), ballot.vote, ballot.vote instanceof Vote.Yes));
+          modelVote.name(),
+          new HeldVote(
+              subtransaction,
+              undecided.voter(),
+              modelVote.vote,
+              modelVote.vote instanceof Vote.Yes));
     }
   }
 
   public int ownerOf(int slot) {
-    return lineage.ownerOf(slot).shard;
+    return splitLineage.ownerOf(slot).shard;
   }
 
   /** Every span that a shard has owned, the present one last. */
-  public List<Span> spansOf(int shard) {
-    return lineage.owner(shard).map(member -> List.copyOf(member.spans)).orElse(List.of());
+  public List<SlotRange> spansOf(int shard) {
+    return splitLineage
+        .owner(shard)
+        .map(modelShard -> List.copyOf(modelShard.spans))
+        .orElse(List.of());
   }
 
   public boolean isYoungerThan(int shard, long generation) {
-    return lineage.owner(shard).filter(it -> it.judge.generation() < generation).isPresent();
+    return splitLineage
+        .owner(shard)
+        .filter(it -> it.voteEvaluator.generation() < generation)
+        .isPresent();
   }
 
   /** If a deadline is open, the earliest that the shard was asked to expire and that covers it. */
   public Optional<Long> deadlineCovering(int shard, long untilMillis) {
-    return lineage
+    return splitLineage
         .owner(shard)
-        .filter(member -> !member.judge.hasExpired(untilMillis))
-        .flatMap(member -> openDeadlines(member, untilMillis).stream().findFirst());
+        .filter(modelShard -> !modelShard.voteEvaluator.hasExpired(untilMillis))
+        .flatMap(modelShard -> openDeadlines(modelShard, untilMillis).stream().findFirst());
   }
 
   public int shard() {
-    return lineage.founder();
+    return splitLineage.founder();
   }
 
-  public Contents contents() {
-    return contents;
+  public ShardContents contents() {
+    return shardContents;
   }
 
   /** The attempts whose votes are cast, and have to stay true. */
-  public List<Attempt> undecided() {
-    return held.keySet().stream().map(PartName::attempt).toList();
+  public List<AttemptId> undecided() {
+    return held.keySet().stream().map(SubtransactionId::attempt).toList();
   }
 
-  public Optional<Vote> voteOn(PartName part) {
+  public Optional<Vote> voteOn(SubtransactionId part) {
     return Optional.ofNullable(ballotsOn(part.attempt()).get(part.slot())).map(it -> it.vote);
   }
 
   /** What has been asked of the lineage in one attempt. */
-  public List<Shard.Prepare> preparesOf(Attempt attempt) {
-    return ballotsOn(attempt).values().stream()
+  public List<Shard.Prepare> preparesOf(AttemptId attemptId) {
+    return ballotsOn(attemptId).values().stream()
         .map(it -> it.prepare)
         .filter(it -> it != null)
         .toList();
   }
 
   /** Drops a read, scan or count, which it then cannot answer. That only makes it stricter. */
-  public void giveUpOn(Attempt query) {
-    queries.forget(query);
+  public void giveUpOn(AttemptId query) {
+    modelQueries.forget(query);
   }
 
   @Override
@@ -180,131 +191,143 @@ public final class ShardModel implements SharedModel<Object> {
 
   @Override
   public void receive(Object message, Context context) {
-    Member member = lineage.at(context.self());
+    ModelShard modelShard = splitLineage.at(context.self());
     switch (message) {
-      case Shard.Request request -> take(request, member, context.self().node());
-      case Fellow.Message fromFellow -> take(fromFellow, member);
-      case Resharding.Order order -> lineage.take(order, member);
+      case Shard.Request request -> take(request, modelShard, context.self().node());
+      case PeerShard.Message fromFellow -> take(fromFellow, modelShard);
+      case Resharding.Order order -> splitLineage.take(order, modelShard);
       default -> Require.ofSender(false, "a shard is sent only its own messages");
     }
   }
 
-  private void take(Shard.Request request, Member member, int node) {
+  private void take(Shard.Request request, ModelShard modelShard, int node) {
     switch (request) {
       case Shard.Prepare prepare -> {
         Require.ofSender(prepare.slots().contains(prepare.part().slot()), "all parts are named");
-        hints.saw(prepare);
-        Ballot ballot = ask(member, prepare.attempt(), prepare.part().slot(), prepare.client());
-        if (serves(member, prepare.part().slots(), prepare.client())) {
-          Require.ofSender(ballot.agreesWith(prepare), "an attempt asks one thing of a shard");
+        modelHints.saw(prepare);
+        ModelVote modelVote =
+            ask(modelShard, prepare.attempt(), prepare.part().slot(), prepare.client());
+        if (serves(modelShard, prepare.part().slots(), prepare.client())) {
+          Require.ofSender(modelVote.agreesWith(prepare), "an attempt asks one thing of a shard");
           Require.ofSender(
-              ballotsOn(prepare.attempt()).keySet().stream().filter(member::owns).count() == 1,
+              ballotsOn(prepare.attempt()).keySet().stream().filter(modelShard::owns).count() == 1,
               "an attempt has one part on a shard");
-          ballot.prepare = prepare;
+          modelVote.prepare = prepare;
         }
       }
-      case Shard.Dated dated -> {
-        hints.tellGenerations();
-        take(dated.prepare(), member, node);
+      case Shard.PrepareInGeneration prepareInGeneration -> {
+        modelHints.tellGenerations();
+        take(prepareInGeneration.prepare(), modelShard, node);
       }
-      case Shard.Withdraw(Attempt attempt, int slot, Ref<Shard.Reply> client) ->
-          ask(member, attempt, slot, client).challenged |= member.owns(slot);
-      case Shard.Decide(Attempt attempt, boolean commit) ->
-          undecided(attempt).forEach(ballot -> decide(ballot, commit));
+      case Shard.Withdraw(AttemptId attemptId, int slot, Ref<Shard.Reply> client) ->
+          ask(modelShard, attemptId, slot, client).challenged |= modelShard.owns(slot);
+      case Shard.Decide(AttemptId attemptId, boolean commit) ->
+          undecided(attemptId).forEach(modelVote -> decide(modelVote, commit));
       case Shard.Read read -> {
-        queries.add(read, serves(member, read.part().slots(), read.client()));
-        queries.lookFor(read.attempt(), this::certainVote);
+        modelQueries.add(read, serves(modelShard, read.part().slots(), read.client()));
+        modelQueries.lookFor(read.attempt(), this::certainVote);
       }
       case Shard.Expire expire -> {
-        member.deadlines.add(expire.untilMillis());
-        take(expire.lookup(), member, node);
+        modelShard.deadlines.add(expire.untilMillis());
+        take(expire.lookup(), modelShard, node);
       }
       case Shard.Scan scan ->
-          survey(member, scan.attempt(), scan, Cursors.slotOf(scan.cursor()), scan.client());
+          survey(
+              modelShard, scan.attempt(), scan, ScanCursors.slotOf(scan.cursor()), scan.client());
       case Shard.Count count ->
-          survey(member, count.attempt(), count, count.slot(), count.client());
-      case Shard.CitingDecide _ -> throw new UnexpectedInput("the model gives no place to cite");
-      case Shard.Probe(var client) -> hints.owe(client, new Shard.Leader(member.shard, node, node));
+          survey(modelShard, count.attempt(), count, count.slot(), count.client());
+      case Shard.DecideWithDependencies _ ->
+          throw new UnexpectedInput("the model gives no place to cite");
+      case Shard.Probe(var client) ->
+          modelHints.owe(client, new Shard.Leader(modelShard.shard, node, node));
     }
   }
 
-  private void take(Fellow.Message message, Member member) {
+  private void take(PeerShard.Message message, ModelShard modelShard) {
     switch (message) {
-      case Fellow.Resolve(var attempt, int slot, boolean insists, var asker) ->
-          ask(member, attempt, slot, asker).challenged |= insists && member.owns(slot);
-      case Fellow.Resolved(Attempt attempt, int slot, Stance stance) -> {
-        for (Ballot ballot : undecided(attempt)) {
-          if (ballot.hear(slot, stance)) {
-            decide(ballot, ballot.fellows.values().stream().allMatch(Stance.YES::equals));
+      case PeerShard.QueryVote(var attemptId, int slot, boolean insists, var asker) ->
+          ask(modelShard, attemptId, slot, asker).challenged |= insists && modelShard.owns(slot);
+      case PeerShard.VoteReport(AttemptId attemptId, int slot, VoteKind voteKind) -> {
+        for (ModelVote modelVote : undecided(attemptId)) {
+          if (modelVote.hear(slot, voteKind)) {
+            decide(modelVote, modelVote.fellows.values().stream().allMatch(VoteKind.YES::equals));
           }
         }
       }
-      case Fellow.Appeal(var resolve, var slots) -> {
-        take(resolve, member);
-        ballot(new PartName(resolve.attempt(), resolve.slot())).appealed = slots;
+      case PeerShard.QueryVoteWithSlots(var queryVote, var slots) -> {
+        take(queryVote, modelShard);
+        ballot(new SubtransactionId(queryVote.attempt(), queryVote.slot())).appealed = slots;
       }
-      case Fellow.CitableStance _ -> throw new UnexpectedInput("the model gives no place to cite");
-      case Fellow.Canvass canvass -> {
-        serves(member, IntStream.of(canvass.slot()), canvass.asker());
-        watermarks.saw(canvass.below());
-        clearances.asked(canvass);
+      case PeerShard.VoteReportWithPosition _ ->
+          throw new UnexpectedInput("the model gives no place to cite");
+      case PeerShard.QueryDecidedRange queryDecidedRange -> {
+        serves(modelShard, IntStream.of(queryDecidedRange.slot()), queryDecidedRange.asker());
+        modelWatermarks.saw(queryDecidedRange.below());
+        modelDecidedRanges.asked(queryDecidedRange);
       }
-      case Fellow.Clear clear -> clearances.heard(clear);
-      case Fellow.Forgotten _ -> {}
-      case Fellow.Seal seal -> {
-        serves(member, IntStream.of(seal.slot()), seal.asker());
-        watermarks.asked(member, seal);
+      case PeerShard.DecidedRange decidedRange -> modelDecidedRanges.heard(decidedRange);
+      case PeerShard.Forgotten _ -> {}
+      case PeerShard.Seal seal -> {
+        serves(modelShard, IntStream.of(seal.slot()), seal.asker());
+        modelWatermarks.asked(modelShard, seal);
       }
-      case Fellow.Settled settled -> watermarks.heard(settled);
-      case Fellow.Rerouted(ShardMap.Range route) -> lineage.atlas.learn(route);
-      case Fellow.Relocated(ShardMap.Owner owner) -> lineage.atlas.learn(owner);
+      case PeerShard.Settled settled -> modelWatermarks.heard(settled);
+      case PeerShard.Rerouted(ShardMap.Range route) -> splitLineage.modelRoutes.learn(route);
+      case PeerShard.Relocated(ShardMap.Owner owner) -> splitLineage.modelRoutes.learn(owner);
     }
   }
 
   @Override
   public void offer(Actions actions) {
-    for (Attempt attempt : actions.among(Attempt.class, ballots.keys())) {
-      for (Ballot ballot : ballots.get(attempt).values()) {
-        boolean castable = isCastable(ballot);
+    for (AttemptId attemptId : actions.among(AttemptId.class, ballots.keys())) {
+      for (ModelVote modelVote : ballots.get(attemptId).values()) {
+        boolean castable = isCastable(modelVote);
         if (castable) {
-          actions.will("vote on " + ballot.name(), _ -> cast(ballot));
+          actions.will("vote on " + modelVote.name(), _ -> cast(modelVote));
         }
-        ballot.offerResolution(actions, held.containsKey(ballot.name()), thins, lineage);
-        ballot.askers.keySet().forEach(asker -> offerAnswers(actions, ballot, castable, asker));
+        modelVote.offerResolution(actions, held.containsKey(modelVote.name()), thins, splitLineage);
+        modelVote
+            .askers
+            .keySet()
+            .forEach(asker -> offerAnswers(actions, modelVote, castable, asker));
       }
     }
-    queries.offer(actions, lineage, contents);
-    watermarks.offer(actions, lineage, this::oldestUndecidedStamp);
+    modelQueries.offer(actions, splitLineage, shardContents);
+    modelWatermarks.offer(actions, splitLineage, this::oldestUndecidedStamp);
     if (thins) {
-      watermarks.offerToCanvass(actions, lineage);
-      clearances.offer(actions, lineage, watermarks, held.keySet());
+      modelWatermarks.offerToCanvass(actions, splitLineage);
+      modelDecidedRanges.offer(actions, splitLineage, modelWatermarks, held.keySet());
     }
-    hints.offer(actions, lineage, watermarks.marks());
-    lineage.offer(actions);
+    modelHints.offer(actions, splitLineage, modelWatermarks.marks());
+    splitLineage.offer(actions);
     offerAging(actions);
   }
 
-  private void offerAnswers(Actions actions, Ballot ballot, boolean castable, Ref<?> asker) {
-    boolean owed = ballot.askers.get(asker);
-    String about = asker + " about " + ballot.name();
-    if (ballot.vote != null) {
-      Steps.willIf(owed, actions, "tell " + about, context -> tell(ballot, asker, context));
+  private void offerAnswers(Actions actions, ModelVote modelVote, boolean castable, Ref<?> asker) {
+    boolean owed = modelVote.askers.get(asker);
+    String about = asker + " about " + modelVote.name();
+    if (modelVote.vote != null) {
+      FairnessActions.willIf(
+          owed, actions, "tell " + about, context -> tell(modelVote, asker, context));
     } else {
-      boolean due = owed && (ballot.challenged || !castable);
-      Steps.willIf(due, actions, "refuse " + about, context -> tell(ballot, asker, context));
+      boolean due = owed && (modelVote.challenged || !castable);
+      FairnessActions.willIf(
+          due, actions, "refuse " + about, context -> tell(modelVote, asker, context));
     }
-    if (asker.face().equals(Shard.CLIENT) && ballot.mayBeAbridged()) {
+    if (asker.face().equals(Shard.CLIENT) && modelVote.mayBeAbridged()) {
       actions.mishap(
-          "lose the results, and tell " + about, it -> ballot.tellForgotten(asker, lineage, it));
+          "lose the results, and tell " + about,
+          it -> modelVote.tellForgotten(asker, splitLineage, it));
     }
-    if ((held.isEmpty() || ballot.attempt.stamp() < held.firstKey().attempt().stamp())
-        && watermarks.othersAreSettledPast(ballot.attempt, lineage)) {
+    if ((held.isEmpty() || modelVote.attemptId.stamp() < held.firstKey().attempt().stamp())
+        && modelWatermarks.othersAreSettledPast(modelVote.attemptId, splitLineage)) {
       actions.mishap(
-          "forget, and tell " + about, context -> forget(ballot, lineage.slots, asker, context));
+          "forget, and tell " + about,
+          context -> forget(modelVote, splitLineage.slots, asker, context));
     }
-    if (thins && mayThin(ballot, asker)) {
-      var own = new Span(ballot.slot, ballot.slot);
-      actions.mishap("thin, and tell " + about, context -> forget(ballot, own, asker, context));
+    if (thins && mayThin(modelVote, asker)) {
+      var own = new SlotRange(modelVote.slot, modelVote.slot);
+      actions.mishap("thin, and tell " + about, context -> forget(modelVote, own, asker, context));
     }
   }
 
@@ -312,43 +335,48 @@ public final class ShardModel implements SharedModel<Object> {
    * Only a fellow can be left in doubt for good, and only while its own part is undecided. A
    * coordinator names no slots, so it may be told that a vote which was never kept is forgotten.
    */
-  private boolean mayThin(Ballot ballot, Ref<?> asker) {
-    if (held.containsKey(ballot.name())) {
+  private boolean mayThin(ModelVote modelVote, Ref<?> asker) {
+    if (held.containsKey(modelVote.name())) {
       return false;
     }
-    if (asker.face().equals(Fellow.SHARD)) {
-      return ballot.appealed != null && othersAreClear(ballot, ballot.appealed);
+    if (asker.face().equals(PeerShard.SHARD)) {
+      return modelVote.appealed != null && othersAreClear(modelVote, modelVote.appealed);
     }
-    return !isKeptForFellows(ballot) || othersAreClear(ballot, ballot.prepare.slots());
+    return !isKeptForFellows(modelVote) || othersAreClear(modelVote, modelVote.prepare.slots());
   }
 
-  private static boolean isKeptForFellows(Ballot ballot) {
-    return ballot.vote != null && !(ballot.vote instanceof Vote.No) && ballot.prepare != null;
+  private static boolean isKeptForFellows(ModelVote modelVote) {
+    return modelVote.vote != null
+        && !(modelVote.vote instanceof Vote.No)
+        && modelVote.prepare != null;
   }
 
-  private boolean othersAreClear(Ballot ballot, List<Integer> slots) {
+  private boolean othersAreClear(ModelVote modelVote, List<Integer> slots) {
     return slots.stream()
-        .allMatch(it -> it == ballot.slot || clearances.isClear(ballot.attempt, it));
+        .allMatch(
+            it -> it == modelVote.slot || modelDecidedRanges.isClear(modelVote.attemptId, it));
   }
 
   private void offerAging(Actions actions) {
-    for (Member member : lineage.among(actions)) {
-      if (member.judge != null && member.judge.generation() < lastGeneration) {
-        actions.mishap("age shard " + member.shard, _ -> age(member));
+    for (ModelShard modelShard : splitLineage.among(actions)) {
+      if (modelShard.voteEvaluator != null
+          && modelShard.voteEvaluator.generation() < lastGeneration) {
+        actions.mishap("age shard " + modelShard.shard, _ -> age(modelShard));
       }
-      for (long until : openDeadlines(member, Long.MIN_VALUE)) {
+      for (long until : openDeadlines(modelShard, Long.MIN_VALUE)) {
         actions.may(
-            "expire deadline " + until + " on shard " + member.shard, _ -> expire(member, until));
+            "expire deadline " + until + " on shard " + modelShard.shard,
+            _ -> expire(modelShard, until));
       }
     }
-    for (Bytes id : actions.among(Bytes.class, contents.ids.keys())) {
-      Contents.Dated dated = contents.ids.get(id);
-      Member owner = lineage.ownerOf(Slots.of(id));
-      if (owner.judge.mayForget(dated.generation())) {
+    for (Bytes id : actions.among(Bytes.class, shardContents.ids.keys())) {
+      ShardContents.Dated dated = shardContents.ids.get(id);
+      ModelShard owner = splitLineage.ownerOf(Slots.of(id));
+      if (owner.voteEvaluator.mayForget(dated.generation())) {
         actions.may(
             "forget id " + id,
             _ -> {
-              contents.ids.remove(id);
+              shardContents.ids.remove(id);
               expire(owner, dated.outcome().untilMillis());
             });
       }
@@ -356,162 +384,180 @@ public final class ShardModel implements SharedModel<Object> {
   }
 
   /** The vote on a part, unless it depends on how the undecided attempts end, or upsets them. */
-  private Optional<Vote> commutingVote(Part part, boolean writes) {
-    KeyIndex<PartName, Held> others = writes || part.claim().isPresent() ? heldByKey : toldByKey;
-    return Optional.of(judged(part, writes))
-        .filter(newcomer -> Commuting.mayJoin(newcomer, others::at, contents))
-        .map(Held::vote);
+  private Optional<Vote> commutingVote(Subtransaction subtransaction, boolean writes) {
+    KeyIndex<SubtransactionId, HeldVote> others =
+        writes || subtransaction.claim().isPresent() ? heldByKey : toldByKey;
+    return Optional.of(judged(subtransaction, writes))
+        .filter(newcomer -> VoteCommutativity.mayJoin(newcomer, others::at, shardContents))
+        .map(HeldVote::vote);
   }
 
-  private Held judged(Part part, boolean writes) {
-    Judge judge = lineage.ownerOf(part.slot()).judge;
-    Vote vote = contents.vote(part, judge);
-    return new Held(part, judge, vote, writes && vote instanceof Vote.Yes);
+  private HeldVote judged(Subtransaction subtransaction, boolean writes) {
+    VoteEvaluator voteEvaluator = splitLineage.ownerOf(subtransaction.slot()).voteEvaluator;
+    Vote vote = shardContents.vote(subtransaction, voteEvaluator);
+    return new HeldVote(subtransaction, voteEvaluator, vote, writes && vote instanceof Vote.Yes);
   }
 
   /** Whether a vote that is no refusal could be cast now. */
-  private boolean isCastable(Ballot ballot) {
-    return ballot.vote == null
-        && ballot.prepare != null
-        && ballot.prepare.part().slots().noneMatch(slot -> isSealed(ballot.attempt, slot))
-        && commutingVote(ballot.prepare.part(), true).isPresent();
+  private boolean isCastable(ModelVote modelVote) {
+    return modelVote.vote == null
+        && modelVote.prepare != null
+        && modelVote.prepare.part().slots().noneMatch(slot -> isSealed(modelVote.attemptId, slot))
+        && commutingVote(modelVote.prepare.part(), true).isPresent();
   }
 
   /** What a read would be told now, if that is certain. */
-  private Optional<Vote> certainVote(Part part) {
-    return commutingVote(part, false);
+  private Optional<Vote> certainVote(Subtransaction subtransaction) {
+    return commutingVote(subtransaction, false);
   }
 
-  private void hold(PartName name, Held vote) {
+  private void hold(SubtransactionId name, HeldVote vote) {
     held.put(name, vote);
     heldByKey.add(vote.part(), name, vote);
   }
 
-  private void cast(Ballot ballot) {
-    Held vote = judged(ballot.prepare.part(), true);
-    ballot.vote = vote.vote();
-    if (!(ballot.vote instanceof Vote.No)) {
-      hold(ballot.name(), vote);
-      if (ballot.prepare.slots().size() == 1) {
-        decide(ballot, true);
+  private void cast(ModelVote modelVote) {
+    HeldVote vote = judged(modelVote.prepare.part(), true);
+    modelVote.vote = vote.vote();
+    if (!(modelVote.vote instanceof Vote.No)) {
+      hold(modelVote.name(), vote);
+      if (modelVote.prepare.slots().size() == 1) {
+        decide(modelVote, true);
       }
     }
   }
 
-  private void decide(Ballot ballot, boolean commit) {
-    PartName name = ballot.name();
-    Held vote = held.remove(name);
+  private void decide(ModelVote modelVote, boolean commit) {
+    SubtransactionId name = modelVote.name();
+    HeldVote vote = held.remove(name);
     heldByKey.remove(vote.part(), name);
     toldByKey.remove(vote.part(), name);
-    ballot.fellows.clear();
-    Collection<Survey> surveys = queries.surveys();
+    modelVote.fellows.clear();
+    Collection<ModelScan> surveys = modelQueries.surveys();
     if (commit) {
-      contents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(name, key, flips)));
+      shardContents.commit(vote, (key, flips) -> surveys.forEach(it -> it.wrote(name, key, flips)));
     }
-    surveys.forEach(survey -> survey.decided(name));
-    queries.lookAfter(vote.part(), this::certainVote);
+    surveys.forEach(modelScan -> modelScan.decided(name));
+    modelQueries.lookAfter(vote.part(), this::certainVote);
   }
 
   /** A read may not go before a vote of an earlier generation: its version would hide the write. */
-  private void age(Member member) {
+  private void age(ModelShard modelShard) {
     held.forEach(
         (name, vote) -> {
-          if (vote.part().slots().anyMatch(member::owns)) {
+          if (vote.part().slots().anyMatch(modelShard::owns)) {
             disclose(name);
           }
         });
-    change(member, member.judge.older(), _ -> true);
+    change(modelShard, modelShard.voteEvaluator.older(), _ -> true);
   }
 
   /** The model reads no clock, so it may agree with any coordinator that a deadline has passed. */
-  private static SortedSet<Long> openDeadlines(Member member, long fromMillis) {
-    return member.judge == null
+  private static SortedSet<Long> openDeadlines(ModelShard modelShard, long fromMillis) {
+    return modelShard.voteEvaluator == null
         ? Collections.emptySortedSet()
-        : member.deadlines.tailSet(Math.max(fromMillis, member.judge.expiredBelowMillis()));
+        : modelShard.deadlines.tailSet(
+            Math.max(fromMillis, modelShard.voteEvaluator.expiredBelowMillis()));
   }
 
-  private void expire(Member member, long untilMillis) {
-    change(member, member.judge.expiring(untilMillis), it -> it.claim().isPresent());
-    member.deadlines.headSet(member.judge.expiredBelowMillis()).clear();
+  private void expire(ModelShard modelShard, long untilMillis) {
+    change(
+        modelShard, modelShard.voteEvaluator.expiring(untilMillis), it -> it.claim().isPresent());
+    modelShard.deadlines.headSet(modelShard.voteEvaluator.expiredBelowMillis()).clear();
   }
 
-  private void disclose(PartName name) {
-    Held vote = held.get(name);
+  private void disclose(SubtransactionId name) {
+    HeldVote vote = held.get(name);
     if (vote != null) {
       toldByKey.add(vote.part(), name, vote);
     }
   }
 
-  private void change(Member member, Judge next, Predicate<Part> affected) {
-    member.judge = next;
-    queries.look(affected, this::certainVote);
+  private void change(
+      ModelShard modelShard, VoteEvaluator next, Predicate<Subtransaction> affected) {
+    modelShard.voteEvaluator = next;
+    modelQueries.look(affected, this::certainVote);
   }
 
-  private void tell(Ballot ballot, Ref<?> asker, ModelContext context) {
-    ballot.tell(asker, lineage, context);
-    disclose(ballot.name());
-    if (asker.face().equals(Shard.CLIENT) && isSealed(ballot.attempt, ballot.slot)) {
-      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
+  private void tell(ModelVote modelVote, Ref<?> asker, ModelContext context) {
+    modelVote.tell(asker, splitLineage, context);
+    disclose(modelVote.name());
+    if (asker.face().equals(Shard.CLIENT) && isSealed(modelVote.attemptId, modelVote.slot)) {
+      modelHints.owe(
+          asker.as(Shard.CLIENT), new Shard.Sealed(modelWatermarks.sealedBelow(modelVote.slot)));
     }
   }
 
-  private void forget(Ballot ballot, Span sealed, Ref<?> asker, ModelContext context) {
-    watermarks.seal(sealed, ballot.attempt.stamp() + 1);
-    ballot.tellForgotten(asker, lineage, context);
+  private void forget(ModelVote modelVote, SlotRange sealed, Ref<?> asker, ModelContext context) {
+    modelWatermarks.seal(sealed, modelVote.attemptId.stamp() + 1);
+    modelVote.tellForgotten(asker, splitLineage, context);
     if (asker.face().equals(Shard.CLIENT)) {
-      hints.owe(asker.as(Shard.CLIENT), new Shard.Sealed(watermarks.sealedBelow(ballot.slot)));
+      modelHints.owe(
+          asker.as(Shard.CLIENT), new Shard.Sealed(modelWatermarks.sealedBelow(modelVote.slot)));
     }
   }
 
   /** Only the owner has to answer, but a former owner's deposed leader may repeat a vote. */
-  private Ballot ask(Member member, Attempt attempt, int slot, Ref<?> asker) {
-    Require.ofSender(lineage.slots.contains(slot), "requests follow a map that was once true");
-    Ballot ballot = ballot(new PartName(attempt, slot));
-    ballot.askers.merge(asker, serves(member, IntStream.of(slot), asker), Boolean::logicalOr);
-    watermarks.saw(attempt);
-    return ballot;
+  private ModelVote ask(ModelShard modelShard, AttemptId attemptId, int slot, Ref<?> asker) {
+    Require.ofSender(splitLineage.slots.contains(slot), "requests follow a map that was once true");
+    ModelVote modelVote = ballot(new SubtransactionId(attemptId, slot));
+    modelVote.askers.merge(
+        asker, serves(modelShard, IntStream.of(slot), asker), Boolean::logicalOr);
+    modelWatermarks.saw(attemptId);
+    return modelVote;
   }
 
-  private Ballot ballot(PartName name) {
+  private ModelVote ballot(SubtransactionId name) {
     if (ballots.get(name.attempt()) == null) {
       ballots.put(name.attempt(), new TreeMap<>());
     }
-    return ballots.get(name.attempt()).computeIfAbsent(name.slot(), _ -> new Ballot(name, pasts));
+    return ballots
+        .get(name.attempt())
+        .computeIfAbsent(name.slot(), _ -> new ModelVote(name, pasts));
   }
 
-  private SortedMap<Integer, Ballot> ballotsOn(Attempt attempt) {
-    return Objects.requireNonNullElse(ballots.get(attempt), Collections.emptySortedMap());
+  private SortedMap<Integer, ModelVote> ballotsOn(AttemptId attemptId) {
+    return Objects.requireNonNullElse(ballots.get(attemptId), Collections.emptySortedMap());
   }
 
   private void survey(
-      Member member, Attempt name, Shard.Request request, int slot, Ref<Shard.Reply> client) {
-    if (serves(member, IntStream.of(slot), client)) {
-      queries.add(name, request, client, new Survey(held, lineage.bygoneSpans()));
+      ModelShard modelShard,
+      AttemptId name,
+      Shard.Request request,
+      int slot,
+      Ref<Shard.Reply> client) {
+    if (serves(modelShard, IntStream.of(slot), client)) {
+      modelQueries.add(name, request, client, new ModelScan(held, splitLineage.bygoneSpans()));
     }
   }
 
   /** Whether a member owns all these slots. If not, it owes the asker a route. */
-  private boolean serves(Member member, IntStream slots, Ref<?> asker) {
-    hints.meet(asker);
-    OptionalInt gone = slots.filter(slot -> !member.owns(slot)).findFirst();
+  private boolean serves(ModelShard modelShard, IntStream slots, Ref<?> asker) {
+    modelHints.meet(asker);
+    OptionalInt gone = slots.filter(slot -> !modelShard.owns(slot)).findFirst();
     gone.ifPresent(
-        slot -> lineage.routeFrom(member, slot).ifPresent(route -> hints.reroute(asker, route)));
+        slot ->
+            splitLineage
+                .routeFrom(modelShard, slot)
+                .ifPresent(route -> modelHints.reroute(asker, route)));
     return gone.isEmpty();
   }
 
-  private boolean isSealed(Attempt attempt, int slot) {
-    return attempt.stamp() < watermarks.sealedBelow(slot);
+  private boolean isSealed(AttemptId attemptId, int slot) {
+    return attemptId.stamp() < modelWatermarks.sealedBelow(slot);
   }
 
-  private long oldestUndecidedStamp(Span span) {
+  private long oldestUndecidedStamp(SlotRange slotRange) {
     return held.entrySet().stream()
-        .filter(entry -> entry.getValue().touches(span))
+        .filter(entry -> entry.getValue().touches(slotRange))
         .mapToLong(entry -> entry.getKey().attempt().stamp())
         .findFirst()
         .orElse(Long.MAX_VALUE);
   }
 
-  private List<Ballot> undecided(Attempt attempt) {
-    return ballotsOn(attempt).values().stream().filter(it -> held.containsKey(it.name())).toList();
+  private List<ModelVote> undecided(AttemptId attemptId) {
+    return ballotsOn(attemptId).values().stream()
+        .filter(it -> held.containsKey(it.name()))
+        .toList();
   }
 }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.contracts.store.model;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.CommandResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,9 +13,9 @@ import java.util.TreeMap;
 
 /** The data and the ids on record, as one thread with no faults would keep them. */
 public final class SerialStore {
-  private record Outcome(RunOnce transaction, Answer answer) {}
+  private record Outcome(RunOnce transaction, CommandResult answer) {}
 
-  private final TreeMap<Bytes, Cell> cells;
+  private final TreeMap<Bytes, VersionedValue> cells;
   private final TreeMap<Bytes, Outcome> outcomes = new TreeMap<>();
 
   /** Deadlines up to this one have passed for good, since an id with one was forgotten. */
@@ -24,34 +24,34 @@ public final class SerialStore {
   /** For each id that was answered {@code Expired}, the latest deadline that was refused. */
   private final TreeMap<Bytes, Long> expiredMillis = new TreeMap<>();
 
-  public SerialStore(Map<Bytes, Cell> opening) {
+  public SerialStore(Map<Bytes, VersionedValue> opening) {
     cells = new TreeMap<>(opening);
   }
 
-  public Cell cell(Bytes key) {
-    return cells.getOrDefault(key, Cell.ABSENT);
+  public VersionedValue cell(Bytes key) {
+    return cells.getOrDefault(key, VersionedValue.ABSENT);
   }
 
-  public Answer run(List<Op> ops) {
-    return switch (Meaning.run(ops, this::cell)) {
-      case Meaning.FailedAt failed -> new Answer.Declined(failed.index(), failed.why());
-      case Meaning.AllHeld held -> {
+  public CommandResult run(List<Op> ops) {
+    return switch (OpEvaluator.run(ops, this::cell)) {
+      case OpEvaluator.FailedAt failed -> new CommandResult.Declined(failed.index(), failed.why());
+      case OpEvaluator.AllHeld held -> {
         cells.putAll(held.writes());
-        yield new Answer.Committed(held.results());
+        yield new CommandResult.Committed(held.results());
       }
     };
   }
 
   /** The answer to a transaction that must not run, if it is one. */
-  public Optional<Answer> refusal(RunOnce transaction) {
+  public Optional<CommandResult> refusal(RunOnce transaction) {
     Outcome outcome = outcomes.get(transaction.id());
     if (outcome != null) {
       boolean same = outcome.transaction().ops().equals(transaction.ops());
-      return Optional.of(same ? outcome.answer() : new Answer.IdReused());
+      return Optional.of(same ? outcome.answer() : new CommandResult.IdReused());
     }
     long expired = expiredMillis.getOrDefault(transaction.id(), Long.MIN_VALUE);
     return transaction.untilMillis() <= Math.max(passedMillis, expired)
-        ? Optional.of(new Answer.Expired())
+        ? Optional.of(new CommandResult.Expired())
         : Optional.empty();
   }
 
@@ -67,19 +67,19 @@ public final class SerialStore {
             || first.untilMillis() < resend.untilMillis());
   }
 
-  public Answer record(RunOnce transaction, Answer answer) {
-    outcomes.put(transaction.id(), new Outcome(transaction, answer));
-    return answer;
+  public CommandResult record(RunOnce transaction, CommandResult commandResult) {
+    outcomes.put(transaction.id(), new Outcome(transaction, commandResult));
+    return commandResult;
   }
 
   /** From now on, no request with this id and deadline runs. */
-  Answer expire(RunOnce transaction) {
+  CommandResult expire(RunOnce transaction) {
     expiredMillis.merge(transaction.id(), transaction.untilMillis(), Math::max);
-    return new Answer.Expired();
+    return new CommandResult.Expired();
   }
 
-  public Answer status(Bytes id) {
-    return outcomes.containsKey(id) ? outcomes.get(id).answer() : new Answer.Unknown();
+  public CommandResult status(Bytes id) {
+    return outcomes.containsKey(id) ? outcomes.get(id).answer() : new CommandResult.Unknown();
   }
 
   List<Bytes> ids() {

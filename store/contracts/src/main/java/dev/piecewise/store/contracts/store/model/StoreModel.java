@@ -8,14 +8,14 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.ops.Failure;
-import dev.piecewise.store.contracts.ops.Meaning;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.store.Answer;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,12 +42,12 @@ public final class StoreModel implements SharedModel<Store.Request> {
   private record Waiting(Command command) implements Stage {}
 
   /** A decline, or a resend's later deadline. Either binds the id only once it is on record. */
-  private record Recording(RunOnce transaction, Answer answer) implements Stage {}
+  private record Recording(RunOnce transaction, CommandResult answer) implements Stage {}
 
   /** A command on the whole keyspace visits each key at a time of its own. */
   private record Sweeping(Command command, List<Bytes> ahead, List<Bytes> found) implements Stage {}
 
-  private record Done(Answer answer) implements Stage {}
+  private record Done(CommandResult answer) implements Stage {}
 
   private record Caller(Ref<?> coordinator, Ref<Store.Reply> client, long tag) {}
 
@@ -63,19 +63,19 @@ public final class StoreModel implements SharedModel<Store.Request> {
    * @param opening every key that a sweep can meet, with what it holds at first
    * @param forgets whether the retention time of ids can end
    */
-  public StoreModel(Map<Bytes, Cell> opening, boolean forgets) {
+  public StoreModel(Map<Bytes, VersionedValue> opening, boolean forgets) {
     this.store = new SerialStore(opening);
     this.keys = opening.keySet().stream().sorted().sorted(Comparator.comparing(Slots::of)).toList();
     this.forgets = forgets;
   }
 
   /** Every key that a sweep can meet, with what it holds now. */
-  public Map<Bytes, Cell> cells() {
+  public Map<Bytes, VersionedValue> cells() {
     return keys.stream().collect(Collectors.toUnmodifiableMap(key -> key, store::cell));
   }
 
   /** What a key holds now, for invariants. */
-  public Cell cell(Bytes key) {
+  public VersionedValue cell(Bytes key) {
     return store.cell(key);
   }
 
@@ -110,27 +110,28 @@ public final class StoreModel implements SharedModel<Store.Request> {
   }
 
   private void offer(String name, Caller caller, Stage stage, Actions actions) {
-    if (stage instanceof Done(Answer answer)) {
-      actions.will("answer " + name, context -> reply(name, answer, context));
+    if (stage instanceof Done(CommandResult commandResult)) {
+      actions.will("answer " + name, context -> reply(name, commandResult, context));
     } else {
       actions.will(
           "perform " + name, context -> open.put(name, new Open(caller, advance(stage, context))));
     }
     if (stage instanceof Waiting
         || (stage instanceof Sweeping sweep && sweep.ahead().equals(keys))) {
-      actions.mishap("refuse " + name, context -> reply(name, new Answer.TryAgain(), context));
+      actions.mishap(
+          "refuse " + name, context -> reply(name, new CommandResult.TryAgain(), context));
     }
     if (stage instanceof Done || mayWrite(stage)) {
       actions.mishap(
           "doubt " + name,
           context -> {
             abandon(stage);
-            reply(name, new Answer.InDoubt(), context);
+            reply(name, new CommandResult.InDoubt(), context);
           });
     }
     if (stage instanceof Waiting(RunOnce late)
         && late.untilMillis() != RunOnce.NO_DEADLINE
-        && store.status(late.id()) instanceof Answer.Unknown) {
+        && store.status(late.id()) instanceof CommandResult.Unknown) {
       // Clocks may show any time, so this may happen at any time. But it binds every resend.
       actions.mishap(
           "expire " + name, _ -> open.put(name, new Open(caller, new Done(store.expire(late)))));
@@ -139,7 +140,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
             "find too far " + name,
             _ ->
                 open.put(
-                    name, new Open(caller, new Done(new Answer.TooFar(RETENTION.toMillis())))));
+                    name,
+                    new Open(caller, new Done(new CommandResult.TooFar(RETENTION.toMillis())))));
       }
     }
   }
@@ -149,29 +151,31 @@ public final class StoreModel implements SharedModel<Store.Request> {
       case Waiting(Command.Run run) -> new Done(store.run(run.ops()));
       case Waiting(Command.Status status) -> new Done(store.status(status.id()));
       case Waiting(RunOnce transaction) -> runOnce(transaction);
-      case Recording(RunOnce transaction, Answer answer) -> new Done(record(transaction, answer));
+      case Recording(RunOnce transaction, CommandResult commandResult) ->
+          new Done(record(transaction, commandResult));
       case Sweeping sweep -> sweep.ahead().isEmpty() ? finish(sweep) : visit(sweep, context);
       case Waiting _, Done _ -> throw new IllegalStateException(stage.toString());
     };
   }
 
   private Stage runOnce(RunOnce transaction) {
-    Optional<Answer> refusal = store.refusal(transaction);
+    Optional<CommandResult> refusal = store.refusal(transaction);
     if (refusal.isPresent()) {
       return store.movesDeadline(transaction)
           ? new Recording(transaction, refusal.get())
           : new Done(refusal.get());
     }
-    Answer answer = store.run(transaction.ops());
-    return answer instanceof Answer.Declined declined
-        ? new Recording(transaction, new Answer.Declined(declined.index(), Failure.CONDITION))
-        : new Done(store.record(transaction, new Answer.Committed(List.of())));
+    CommandResult commandResult = store.run(transaction.ops());
+    return commandResult instanceof CommandResult.Declined declined
+        ? new Recording(
+            transaction, new CommandResult.Declined(declined.index(), OpFailure.CONDITION))
+        : new Done(store.record(transaction, new CommandResult.Committed(List.of())));
   }
 
-  private Answer record(RunOnce transaction, Answer answer) {
-    Optional<Answer> refusal = store.refusal(transaction);
+  private CommandResult record(RunOnce transaction, CommandResult commandResult) {
+    Optional<CommandResult> refusal = store.refusal(transaction);
     return refusal.isEmpty() || store.movesDeadline(transaction)
-        ? store.record(transaction, refusal.orElse(answer))
+        ? store.record(transaction, refusal.orElse(commandResult))
         : refusal.get();
   }
 
@@ -191,15 +195,17 @@ public final class StoreModel implements SharedModel<Store.Request> {
   private static Stage finish(Sweeping sweep) {
     return new Done(
         switch (sweep.command()) {
-          case Command.Scan _ -> new Answer.Keys(0, sweep.found());
-          case Command.CountKeys _ -> new Answer.Size(sweep.found().size());
-          default -> new Answer.Committed(List.of());
+          case Command.Scan _ -> new CommandResult.Keys(0, sweep.found());
+          case Command.CountKeys _ -> new CommandResult.Size(sweep.found().size());
+          default -> new CommandResult.Committed(List.of());
         });
   }
 
-  private void reply(String name, Answer answer, ModelContext context) {
+  private void reply(String name, CommandResult commandResult, ModelContext context) {
     Caller caller = open.remove(name).caller();
-    context.at(caller.coordinator()).send(caller.client(), new Store.Reply(caller.tag(), answer));
+    context
+        .at(caller.coordinator())
+        .send(caller.client(), new Store.Reply(caller.tag(), commandResult));
   }
 
   private void abandon(Stage stage) {
@@ -211,7 +217,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
 
   private static boolean mayWrite(Stage stage) {
     return switch (stage) {
-      case Waiting(Command.Run run) -> run.ops().stream().anyMatch(Meaning::mayWrite);
+      case Waiting(Command.Run run) -> run.ops().stream().anyMatch(OpEvaluator::mayWrite);
       case Waiting waiting -> waiting.command() instanceof RunOnce;
       case Sweeping sweep -> sweep.command() instanceof Command.Flush;
       case Recording _ -> true;

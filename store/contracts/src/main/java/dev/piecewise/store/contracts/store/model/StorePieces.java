@@ -3,7 +3,7 @@ package dev.piecewise.store.contracts.store.model;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.List;
@@ -15,31 +15,32 @@ public final class StorePieces {
 
   /** See {@link StoreModel}. */
   public static Piece model(
-      List<Ref<Store.Request>> coordinators, Map<Bytes, Cell> opening, boolean forgets) {
+      List<Ref<Store.Request>> coordinators, Map<Bytes, VersionedValue> opening, boolean forgets) {
     return Piece.model("store model").share(() -> new StoreModel(opening, forgets), coordinators);
   }
 
-  /** An {@link AnyClient} beside each coordinator, with the commands at the same index. */
+  /** An {@link AnyStoreClient} beside each coordinator, with the commands at the same index. */
   public static Piece anyClients(
       List<Ref<Store.Request>> coordinators,
       List<List<Command>> commands,
       int window,
       boolean insist) {
-    return anyClients(coordinators, commands, Improviser.NONE, window, insist);
+    return anyClients(coordinators, commands, RandomCommandSource.NONE, window, insist);
   }
 
   /** The same, and each also makes up commands. */
   public static Piece anyClients(
       List<Ref<Store.Request>> coordinators,
       List<List<Command>> commands,
-      Improviser improviser,
+      RandomCommandSource randomCommandSource,
       int window,
       boolean insist) {
     return Piece.model("any store client")
         .bind(
             self -> {
               int index = coordinators.indexOf(self.as(Store.COORDINATOR));
-              return new AnyClient(commands.get(index), window, insist).improvising(improviser);
+              return new AnyStoreClient(commands.get(index), window, insist)
+                  .improvising(randomCommandSource);
             },
             Store.CLIENT)
         .start(
@@ -50,6 +51,6 @@ public final class StorePieces {
 
   /** Holds a store to what it promises of ids. */
   public static Piece promising(Piece store, boolean forgets) {
-    return store.watchedBy("an id has one outcome", () -> new OneOutcome(forgets));
+    return store.watchedBy("an id has one outcome", () -> new StableOutcomeMonitor(forgets));
   }
 }

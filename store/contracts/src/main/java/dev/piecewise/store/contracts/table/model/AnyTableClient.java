@@ -79,11 +79,12 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
   public void receive(Table.Reply reply, Context context) {
     int node = context.self().node();
     switch (reply) {
-      case Table.Lead lead -> tenures.put(node, new Tenure(lead.reign()));
-      case Table.Follow _, Table.Closing _ -> tenures.remove(node);
+      case Table.BecameLeader becameLeader -> tenures.put(node, new Tenure(becameLeader.reign()));
+      case Table.BecameFollower _, Table.Closing _ -> tenures.remove(node);
       case Table.Written written -> tenures.get(node).written = written.number();
-      case Table.Confirmed confirmed -> tenures.get(node).confirmed = confirmed.number();
-      case Table.Begins _ -> {}
+      case Table.LeadershipConfirmed leadershipConfirmed ->
+          tenures.get(node).confirmed = leadershipConfirmed.number();
+      case Table.LeadershipStart _ -> {}
       case Table.Torn _ -> throw new UnexpectedInput("a table is torn only by a forced restart");
       case Table.Rows _ -> tenures.get(node).openQueries--;
       case Table.MembersChanged _ -> tenures.get(node).changingMembers = false;
@@ -141,7 +142,7 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
 
   private Table.Request confirm(Tenure tenure) {
     confirms++;
-    return new Table.Confirm(tenure.reign, ++tenure.confirms);
+    return new Table.ConfirmLeadership(tenure.reign, ++tenure.confirms);
   }
 
   private Table.Request change(Tenure tenure, ModelContext step) {

@@ -7,7 +7,7 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.table.model.ModelReign.Standing;
+import dev.piecewise.store.contracts.table.model.ModelLeadership.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,10 +30,10 @@ public final class TableModel implements SharedModel<Table.Request> {
   private final TreeMap<Integer, Long> reignsBegun = new TreeMap<>();
 
   /** The reigns whose clients have not been told of their end, by node. */
-  private final TreeMap<Integer, ModelReign> reigns = new TreeMap<>();
+  private final TreeMap<Integer, ModelLeadership> reigns = new TreeMap<>();
 
   /** While nobody leads, the table that the last leader knew of; otherwise null. */
-  private Contents leftContents;
+  private TableContents leftContents;
 
   /** While nobody leads, the last leader's open writes. Any prefix of them may have committed. */
   private final List<Table.Write> leftWrites = new ArrayList<>();
@@ -41,7 +41,7 @@ public final class TableModel implements SharedModel<Table.Request> {
   /** Whether there has been a reign or a crash. Until then the first node is the one to lead. */
   private boolean begun;
 
-  public TableModel(String name, List<Integer> nodes, Contents initial) {
+  public TableModel(String name, List<Integer> nodes, TableContents initial) {
     this.name = name;
     this.nodes = List.copyOf(nodes);
     this.leftContents = initial;
@@ -58,8 +58,8 @@ public final class TableModel implements SharedModel<Table.Request> {
   }
 
   /** The table with every write that is certain to have committed. */
-  public Contents committed() {
-    ModelReign newest = newest();
+  public TableContents committed() {
+    ModelLeadership newest = newest();
     return newest == null ? leftContents : newest.acknowledged();
   }
 
@@ -67,13 +67,13 @@ public final class TableModel implements SharedModel<Table.Request> {
    * The writes after {@link #committed}, of which any prefix may yet turn out to have committed.
    */
   public List<Table.Write> open() {
-    ModelReign newest = newest();
+    ModelLeadership newest = newest();
     return List.copyOf(newest == null ? leftWrites : newest.unacknowledged());
   }
 
   /** The members that the newest reign has asked for, and not yet been given. */
   public Optional<List<Integer>> wantedMembers() {
-    return Optional.ofNullable(newest()).flatMap(ModelReign::wantedMembers);
+    return Optional.ofNullable(newest()).flatMap(ModelLeadership::wantedMembers);
   }
 
   /** How many clients have been told that they lead, and not yet that they have stopped. */
@@ -85,7 +85,7 @@ public final class TableModel implements SharedModel<Table.Request> {
    * What a forced recovery does, and no table does by itself: ends every reign, and loses all the
    * writes since these contents.
    */
-  public void rollBack(Contents earlier, ModelContext step) {
+  public void rollBack(TableContents earlier, ModelContext step) {
     List.copyOf(reigns.keySet()).forEach(node -> follow(node, Table.NO_LEADER, step));
     leftContents = earlier;
     leftWrites.clear();
@@ -116,7 +116,7 @@ public final class TableModel implements SharedModel<Table.Request> {
   public void offer(Actions actions) {
     for (int node : reignsBegun.keySet()) {
       String who = "node " + node;
-      ModelReign reign = reigns.get(node);
+      ModelLeadership reign = reigns.get(node);
       if (reign == null) {
         if (newest() == null && (begun || node == nodes.getFirst())) {
           actions.will(who + " leads", step -> lead(node, step));
@@ -135,38 +135,38 @@ public final class TableModel implements SharedModel<Table.Request> {
   }
 
   private void lead(int node, ModelContext step) {
-    Contents contents = committed();
+    TableContents tableContents = committed();
     List<Table.Write> open = open();
     int landed = step.choose(open.size() + 1);
     for (Table.Write write : open.subList(0, landed)) {
-      contents = contents.after(write.changes());
+      tableContents = tableContents.after(write.changes());
     }
-    ModelReign previous = newest();
+    ModelLeadership previous = newest();
     if (previous != null) {
       previous.depose(landed);
     }
     begun = true;
     leftContents = null;
     leftWrites.clear();
-    begin(node, new ModelReign(Standing.NEWEST, contents), step);
+    begin(node, new ModelLeadership(Standing.NEWEST, tableContents), step);
   }
 
   private void startFalsely(int node, ModelContext step) {
-    begin(node, new ModelReign(Standing.FALSE_START, Contents.EMPTY), step);
+    begin(node, new ModelLeadership(Standing.FALSE_START, TableContents.EMPTY), step);
   }
 
-  private void begin(int node, ModelReign reign, ModelContext step) {
+  private void begin(int node, ModelLeadership reign, ModelContext step) {
     reigns.put(node, reign);
-    send(node, new Table.Lead(reignsBegun.merge(node, 1L, Long::sum)), step);
+    send(node, new Table.BecameLeader(reignsBegun.merge(node, 1L, Long::sum)), step);
   }
 
   private void follow(int node, int hint, ModelContext step) {
     endReign(node);
-    send(node, new Table.Follow(hint), step);
+    send(node, new Table.BecameFollower(hint), step);
   }
 
   private void endReign(int node) {
-    ModelReign ended = reigns.remove(node);
+    ModelLeadership ended = reigns.remove(node);
     if (ended != null && ended.isNewest()) {
       leftContents = ended.acknowledged();
       leftWrites.addAll(ended.unacknowledged());
@@ -178,8 +178,8 @@ public final class TableModel implements SharedModel<Table.Request> {
     return hint == node ? Table.NO_LEADER : hint;
   }
 
-  private ModelReign newest() {
-    return reigns.values().stream().filter(ModelReign::isNewest).findFirst().orElse(null);
+  private ModelLeadership newest() {
+    return reigns.values().stream().filter(ModelLeadership::isNewest).findFirst().orElse(null);
   }
 
   private void send(int node, Table.Reply reply, ModelContext step) {

@@ -9,14 +9,14 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.server.connection.ConnectionSettings;
-import dev.piecewise.store.server.connection.model.AnyClient;
-import dev.piecewise.store.server.connection.model.AnyClient.Habits;
+import dev.piecewise.store.server.connection.model.AnySocket;
+import dev.piecewise.store.server.connection.model.AnySocket.Habits;
+import dev.piecewise.store.server.connection.model.BackpressureMonitor;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
-import dev.piecewise.store.server.connection.model.Pacing;
 import java.util.List;
 import java.util.Map;
 
@@ -27,8 +27,14 @@ import java.util.Map;
 public final class ConnectionChecks implements Suite {
   private static final List<Ref<Store.Request>> COORDINATORS =
       List.of(Store.COORDINATOR.at(0), Store.COORDINATOR.at(1));
-  private static final Map<Bytes, Cell> KEYS =
-      Map.of(Bytes.of("a"), Cell.ABSENT, Bytes.of("b"), Cell.ABSENT, Bytes.of("{a}b"), Cell.ABSENT);
+  private static final Map<Bytes, VersionedValue> KEYS =
+      Map.of(
+          Bytes.of("a"),
+          VersionedValue.ABSENT,
+          Bytes.of("b"),
+          VersionedValue.ABSENT,
+          Bytes.of("{a}b"),
+          VersionedValue.ABSENT);
 
   /** Batches of three operations, three overlapping calls, and room for about four replies. */
   public static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 3, 2, 64, 1);
@@ -235,7 +241,7 @@ public final class ConnectionChecks implements Suite {
         .of(
             onTheStoreModel()
                 .and(ConnectionPieces.anyClients(COORDINATORS, habits))
-                .watchedBy("the connection paces itself", () -> new Pacing(0, TINY)))
+                .watchedBy("the connection paces itself", () -> new BackpressureMonitor(0, TINY)))
         .faults(FAULTS)
         .reachesMark("asked for room", "reply TRYAGAIN")
         .search(search);
@@ -258,7 +264,7 @@ public final class ConnectionChecks implements Suite {
         .patience(10_000)
         .finishes(
             "every call is answered",
-            view -> view.all(AnyClient.class).stream().allMatch(AnyClient::isAnswered))
+            view -> view.all(AnySocket.class).stream().allMatch(AnySocket::isAnswered))
         .search(search);
   }
 }

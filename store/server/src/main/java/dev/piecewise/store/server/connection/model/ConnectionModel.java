@@ -8,13 +8,13 @@ import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
-import dev.piecewise.store.contracts.ops.Cell;
-import dev.piecewise.store.contracts.ops.Meaning;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.Problems;
-import dev.piecewise.store.server.connection.Line;
-import dev.piecewise.store.server.resp.Reply;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,54 +31,54 @@ import java.util.TreeMap;
  * <p>It knows nothing of batches or guesses. It leaves out the size limits, and what only the
  * store's model has to say: deadlines, forgetting, and the commands on the whole keyspace.
  */
-public final class ConnectionModel implements SharedModel<Line.Input> {
-  private final Effects effects;
-  private final TreeMap<Ref<?>, Conversation> conversations =
+public final class ConnectionModel implements SharedModel<SocketProtocol.Input> {
+  private final CallSemantics callSemantics;
+  private final TreeMap<Ref<?>, ModelSession> conversations =
       new TreeMap<>((one, other) -> one.toString().compareTo(other.toString()));
-  private final List<Stage> inDoubt = new ArrayList<>();
+  private final List<CallStage> inDoubt = new ArrayList<>();
 
   /** After a crash a client's calls may go on taking effect, still in their order. */
-  private final List<Conversation> cutOff = new ArrayList<>();
+  private final List<ModelSession> cutOff = new ArrayList<>();
 
-  public ConnectionModel(Map<Bytes, Cell> opening) {
-    effects = new Effects(opening);
+  public ConnectionModel(Map<Bytes, VersionedValue> opening) {
+    callSemantics = new CallSemantics(opening);
   }
 
   @Override
-  public void receive(Line.Input input, Context context) {
-    Conversation conversation =
-        conversations.computeIfAbsent(context.self(), _ -> new Conversation());
+  public void receive(SocketProtocol.Input input, Context context) {
+    ModelSession modelSession =
+        conversations.computeIfAbsent(context.self(), _ -> new ModelSession());
     switch (input) {
-      case Line.Calls(List<Call> calls) -> {
-        calls.forEach(call -> conversation.stages.add(new Stage.Waiting(call)));
-        conversation.advance();
+      case SocketProtocol.Calls(List<Call> calls) -> {
+        calls.forEach(call -> modelSession.stages.add(new CallStage.Waiting(call)));
+        modelSession.advance();
       }
-      case Line.Room _ -> {
-        Require.ofSender(conversation.awaitsRoom, "room is given only when it is awaited");
-        conversation.awaitsRoom = false;
+      case SocketProtocol.Room _ -> {
+        Require.ofSender(modelSession.awaitsRoom, "room is given only when it is awaited");
+        modelSession.awaitsRoom = false;
       }
     }
   }
 
   @Override
   public void offer(Actions actions) {
-    conversations.forEach((address, conversation) -> offer(address, conversation, actions));
-    for (Conversation conversation : cutOff) {
-      for (int position : conversation.positionsThatMayTakeEffect()) {
+    conversations.forEach((address, modelSession) -> offer(address, modelSession, actions));
+    for (ModelSession modelSession : cutOff) {
+      for (int position : modelSession.positionsThatMayTakeEffect()) {
         actions.may(
-            "perform " + position + " of those cut off by crash " + cutOff.indexOf(conversation),
+            "perform " + position + " of those cut off by crash " + cutOff.indexOf(modelSession),
             _ -> {
-              perform(conversation, position);
+              perform(modelSession, position);
               forgetWhatNobodyHears();
             });
       }
     }
-    for (Stage stage : inDoubt.stream().distinct().toList()) {
+    for (CallStage callStage : inDoubt.stream().distinct().toList()) {
       actions.may(
-          "late " + stage,
+          "late " + callStage,
           _ -> {
-            inDoubt.remove(stage);
-            abandon(effects.perform(stage));
+            inDoubt.remove(callStage);
+            abandon(callSemantics.perform(callStage));
           });
     }
   }
@@ -94,59 +94,61 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
   }
 
   private void forgetWhatNobodyHears() {
-    cutOff.forEach(conversation -> conversation.stages.removeIf(Stage.Done.class::isInstance));
-    cutOff.removeIf(conversation -> conversation.stages.isEmpty());
+    cutOff.forEach(modelSession -> modelSession.stages.removeIf(CallStage.Done.class::isInstance));
+    cutOff.removeIf(modelSession -> modelSession.stages.isEmpty());
   }
 
-  private void offer(Ref<?> address, Conversation conversation, Actions actions) {
-    for (int position : conversation.positionsThatMayTakeEffect()) {
-      actions.will("perform " + position + " at " + address, _ -> perform(conversation, position));
+  private void offer(Ref<?> address, ModelSession modelSession, Actions actions) {
+    for (int position : modelSession.positionsThatMayTakeEffect()) {
+      actions.will("perform " + position + " at " + address, _ -> perform(modelSession, position));
     }
-    for (int position : conversation.positionsAheadOfARead()) {
-      offerEarlyFailures(address, conversation, position, actions);
+    for (int position : modelSession.positionsAheadOfARead()) {
+      offerEarlyFailures(address, modelSession, position, actions);
     }
-    if (!conversation.stages.isEmpty()) {
-      offerReplies(address, conversation, actions);
+    if (!modelSession.stages.isEmpty()) {
+      offerReplies(address, modelSession, actions);
     }
-    if (!conversation.awaitsRoom) {
+    if (!modelSession.awaitsRoom) {
       actions.may(
           "await room at " + address,
           context -> {
-            conversation.awaitsRoom = true;
-            context.at(address).send(address.as(Line.SOCKET), new Line.AwaitRoom());
+            modelSession.awaitsRoom = true;
+            context
+                .at(address)
+                .send(address.as(SocketProtocol.SOCKET), new SocketProtocol.AwaitRoom());
           });
     }
   }
 
-  private void perform(Conversation conversation, int position) {
-    Stage stage = conversation.stages.get(position);
-    if (stage instanceof Stage.Ready(Call.Watch(List<Bytes> keys))) {
-      conversation.watch(keys, effects::version);
-      conversation.stages.set(position, new Stage.Done(Reply.OK));
+  private void perform(ModelSession modelSession, int position) {
+    CallStage callStage = modelSession.stages.get(position);
+    if (callStage instanceof CallStage.Ready(Call.Watch(List<Bytes> keys))) {
+      modelSession.watch(keys, callSemantics::version);
+      modelSession.stages.set(position, new CallStage.Done(RespReply.OK));
     } else {
-      conversation.stages.set(position, effects.perform(stage));
+      modelSession.stages.set(position, callSemantics.perform(callStage));
     }
-    conversation.advance();
+    modelSession.advance();
   }
 
   /** A call may fail before its reply is due, which shows in what a later read can see. */
   private void offerEarlyFailures(
-      Ref<?> address, Conversation conversation, int position, Actions actions) {
-    Stage stage = conversation.stages.get(position);
-    if (!(stage instanceof Stage.Declining)) {
+      Ref<?> address, ModelSession modelSession, int position, Actions actions) {
+    CallStage callStage = modelSession.stages.get(position);
+    if (!(callStage instanceof CallStage.Declining)) {
       actions.mishap(
           "refuse " + position + " at " + address,
           _ -> {
-            conversation.stages.set(position, new Stage.Done(Problems.TRY_AGAIN));
-            conversation.advance();
+            modelSession.stages.set(position, new CallStage.Done(ErrorReplies.TRY_AGAIN));
+            modelSession.advance();
           });
     }
     actions.mishap(
         "doubt " + position + " at " + address,
         _ -> {
-          abandon(stage);
-          conversation.stages.set(position, new Stage.Done(Problems.IN_DOUBT));
-          conversation.advance();
+          abandon(callStage);
+          modelSession.stages.set(position, new CallStage.Done(ErrorReplies.IN_DOUBT));
+          modelSession.advance();
         });
   }
 
@@ -154,45 +156,48 @@ public final class ConnectionModel implements SharedModel<Line.Input> {
    * Other failures are chosen only here, where they show, which keeps the model's hidden states
    * few.
    */
-  private void offerReplies(Ref<?> address, Conversation conversation, Actions actions) {
-    Stage oldest = conversation.stages.getFirst();
-    if (oldest instanceof Stage.Done done) {
+  private void offerReplies(Ref<?> address, ModelSession modelSession, Actions actions) {
+    CallStage oldest = modelSession.stages.getFirst();
+    if (oldest instanceof CallStage.Done done) {
       actions.will("reply at " + address, context -> reply(address, done.reply(), context));
-    } else if (!(oldest instanceof Stage.Declining)) {
+    } else if (!(oldest instanceof CallStage.Declining)) {
       actions.mishap(
-          "refuse at " + address, context -> reply(address, Problems.TRY_AGAIN, context));
+          "refuse at " + address, context -> reply(address, ErrorReplies.TRY_AGAIN, context));
     }
     boolean doubtable =
-        oldest instanceof Stage.Done done
+        oldest instanceof CallStage.Done done
             ? done.doubtable()
-            : !(oldest instanceof Stage.Ready(Call.Watch _));
+            : !(oldest instanceof CallStage.Ready(Call.Watch _));
     if (doubtable) {
       actions.mishap(
           "doubt at " + address,
           context -> {
             abandon(oldest);
-            reply(address, Problems.IN_DOUBT, context);
+            reply(address, ErrorReplies.IN_DOUBT, context);
           });
     }
   }
 
-  private void reply(Ref<?> address, Reply reply, ModelContext context) {
-    Conversation conversation = conversations.get(address);
-    conversation.stages.removeFirst();
-    conversation.advance();
-    context.at(address).send(address.as(Line.SOCKET), new Line.Replied(reply));
+  private void reply(Ref<?> address, RespReply respReply, ModelContext context) {
+    ModelSession modelSession = conversations.get(address);
+    modelSession.stages.removeFirst();
+    modelSession.advance();
+    context
+        .at(address)
+        .send(address.as(SocketProtocol.SOCKET), new SocketProtocol.Replied(respReply));
   }
 
-  private void abandon(Stage stage) {
+  private void abandon(CallStage callStage) {
     boolean mayWrite =
-        switch (stage) {
-          case Stage.Done _, Stage.Ready(Call.Concurrent(Command.Status _)) -> false;
-          case Stage.Ready(Call.Data data) -> data.ops().stream().anyMatch(Meaning::mayWrite);
+        switch (callStage) {
+          case CallStage.Done _, CallStage.Ready(Call.Concurrent(Command.Status _)) -> false;
+          case CallStage.Ready(Call.Data data) ->
+              data.ops().stream().anyMatch(OpEvaluator::mayWrite);
           default -> true;
         };
     if (mayWrite) {
-      inDoubt.add(stage);
-      inDoubt.sort(Comparator.comparing(Stage::toString));
+      inDoubt.add(callStage);
+      inDoubt.sort(Comparator.comparing(CallStage::toString));
     }
   }
 }

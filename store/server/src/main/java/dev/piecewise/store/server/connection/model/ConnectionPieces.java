@@ -4,11 +4,11 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Cell;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
-import dev.piecewise.store.server.connection.Line;
+import dev.piecewise.store.server.connection.SocketProtocol;
 import java.util.List;
 import java.util.Map;
 
@@ -22,23 +22,26 @@ public final class ConnectionPieces {
   public static Piece real(List<Ref<Store.Request>> coordinators, ConnectionSettings settings) {
     return Piece.real("connection")
         .<Object>bind(
-            self -> new Connection(self.as(Line.SOCKET), self.as(Store.COORDINATOR), settings),
-            Line.CONNECTION,
+            self ->
+                new Connection(
+                    self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), settings),
+            SocketProtocol.CONNECTION,
             Store.CLIENT)
-        .start(beside(coordinators, Line.CONNECTION).toArray(Ref<?>[]::new));
+        .start(beside(coordinators, SocketProtocol.CONNECTION).toArray(Ref<?>[]::new));
   }
 
-  public static Piece model(List<Ref<Store.Request>> coordinators, Map<Bytes, Cell> opening) {
+  public static Piece model(
+      List<Ref<Store.Request>> coordinators, Map<Bytes, VersionedValue> opening) {
     return Piece.model("connection model")
-        .share(() -> new ConnectionModel(opening), beside(coordinators, Line.CONNECTION));
+        .share(() -> new ConnectionModel(opening), beside(coordinators, SocketProtocol.CONNECTION));
   }
 
   /** Each client has the habits at its coordinator's index. */
   public static Piece anyClients(
-      List<Ref<Store.Request>> coordinators, List<AnyClient.Habits> habits) {
-    List<Ref<?>> sockets = beside(coordinators, Line.SOCKET);
+      List<Ref<Store.Request>> coordinators, List<AnySocket.Habits> habits) {
+    List<Ref<?>> sockets = beside(coordinators, SocketProtocol.SOCKET);
     return Piece.model("any Redis client")
-        .bind(self -> new AnyClient(habits.get(sockets.indexOf(self))), Line.SOCKET)
+        .bind(self -> new AnySocket(habits.get(sockets.indexOf(self))), SocketProtocol.SOCKET)
         .start(sockets.toArray(Ref<?>[]::new));
   }
 

@@ -1,0 +1,26 @@
+package dev.piecewise.audit.ledger;
+
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * How the ledger's clients behave. All of them resend after silence.
+ *
+ * @param insists whether they also resend what is refused, or take the refusal for an answer
+ * @param swell what the rate is multiplied by, for each time in seconds since the warm-up ended
+ */
+public record RetryPolicy(double readsPerTransfer, boolean insists, DoubleUnaryOperator swell) {
+  /** The benchmark's. */
+  public static final RetryPolicy STANDARD = new RetryPolicy(0.25, true, _ -> 1);
+
+  public RetryPolicy reading(double perTransfer) {
+    return new RetryPolicy(perTransfer, insists, swell);
+  }
+
+  public RetryPolicy insisting(boolean whether) {
+    return new RetryPolicy(readsPerTransfer, whether, swell);
+  }
+
+  public RetryPolicy swelling(DoubleUnaryOperator factorAtSecond) {
+    return new RetryPolicy(readsPerTransfer, insists, factorAtSecond);
+  }
+}

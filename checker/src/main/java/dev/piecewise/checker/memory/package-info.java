@@ -1,2 +1,0 @@
-/** Remembers passed checks, by a hash of all that they depend on. See docs/checker.md. */
-package dev.piecewise.checker.memory;

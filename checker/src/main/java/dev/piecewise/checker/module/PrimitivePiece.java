@@ -1,0 +1,116 @@
+package dev.piecewise.checker.module;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * What one call of {@code Piece.real} or {@code Piece.model} declared. Composition never looks
+ * inside it, so every machine belongs to exactly one part.
+ *
+ * @param links from an interface that the code names to the one that it really gets
+ */
+public record PrimitivePiece(
+    String name,
+    boolean model,
+    List<Binding> bindings,
+    List<Root> roots,
+    Map<Interface<?>, Interface<?>> links) {
+
+  /**
+   * Which class serves some interfaces.
+   *
+   * @param faces the first is the machine's main interface
+   * @param shared the addresses of a shared model, or empty
+   */
+  public record Binding(
+      List<Interface<?>> faces,
+      Function<Ref<?>, ? extends Machine<?>> factory,
+      List<Ref<?>> shared) {}
+
+  /** The factory of a shared model, which is the same at all of its addresses. */
+  public record Sharing(Supplier<? extends Machine<?>> maker)
+      implements Function<Ref<?>, Machine<?>> {
+    @Override
+    public Machine<?> apply(Ref<?> address) {
+      return maker.get();
+    }
+  }
+
+  /**
+   * A machine's address, with the disk that it has at first.
+   *
+   * @param boots whether it starts at boot and after each crash, or only when it is created
+   */
+  public record Root(Ref<?> address, Map<Bytes, ?> disk, boolean boots) {}
+
+  public PrimitivePiece with(Binding binding) {
+    return new PrimitivePiece(name, model, ImmutableLists.plus(bindings, binding), roots, links);
+  }
+
+  public PrimitivePiece with(Root root) {
+    return new PrimitivePiece(name, model, bindings, ImmutableLists.plus(roots, root), links);
+  }
+
+  public Stream<Interface<?>> faces() {
+    return bindings.stream().flatMap(binding -> binding.faces.stream());
+  }
+
+  /** The binding for an interface, or null. */
+  public Binding binding(Interface<?> face) {
+    return bindings.stream()
+        .filter(binding -> binding.faces.contains(face))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Every address that exists from the beginning. */
+  public Stream<Ref<?>> addresses() {
+    return Stream.concat(
+        roots.stream().map(Root::address),
+        bindings.stream().flatMap(binding -> binding.shared.stream()));
+  }
+
+  /** The machine at each of those addresses, as it is before its first step. */
+  public Stream<Object> machines() {
+    return addresses().map(address -> binding(address.face()).factory().apply(address));
+  }
+
+  /** Whether an address is at one of this part's own nodes and names, or descends from one. */
+  public boolean claims(Ref<?> address) {
+    int generated = address.name().indexOf(Ref.GENERATED);
+    String base = generated < 0 ? address.name() : address.name().substring(0, generated);
+    return addresses().anyMatch(own -> own.node() == address.node() && own.name().equals(base));
+  }
+
+  public PrimitivePiece renamed(Interface<?> from, Interface<?> to) {
+    UnaryOperator<Interface<?>> face = each -> each.equals(from) ? to : each;
+    UnaryOperator<Ref<?>> address = each -> each.as(face.apply(each.face()));
+    var newLinks = new HashMap<>(links);
+    newLinks.replaceAll((_, target) -> face.apply(target));
+    newLinks.putIfAbsent(from, to);
+    return new PrimitivePiece(
+        name,
+        model,
+        bindings.stream()
+            .map(
+                each ->
+                    new Binding(
+                        each.faces.stream().map(face).toList(),
+                        each.factory,
+                        each.shared.stream().map(address).toList()))
+            .toList(),
+        roots.stream()
+            .map(each -> new Root(address.apply(each.address), each.disk, each.boots))
+            .toList(),
+        Map.copyOf(newLinks));
+  }
+}

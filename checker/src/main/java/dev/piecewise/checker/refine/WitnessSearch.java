@@ -1,0 +1,220 @@
+package dev.piecewise.checker.refine;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.refine.ModelStates.Option;
+import dev.piecewise.checker.refine.ModelStates.Transition;
+import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.RefinementState;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.ViolationFound;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Looks for one way in which a model explains a run, where an {@link SubsetAutomaton} keeps them
+ * all. It takes hidden steps as late as it can, and goes back only when it is stuck. If that fails
+ * the acceptor decides, so a witness never raises an alarm of its own. It may miss that some other
+ * model state would reject an input.
+ *
+ * <p>Each object is the place after some events of a run. Runs that begin alike share their places,
+ * and must be on one thread.
+ */
+final class WitnessSearch implements RefinementState {
+  private static final int MOST_TRIES = 3_000;
+
+  /** Going back by so many events is as promising as one more hidden step here. */
+  private static final double EVENTS_PER_HIDDEN_STEP = 6;
+
+  /**
+   * Something that is still to be tried from a candidate.
+   *
+   * @param detours how many hidden steps and second choices lead to it at this place
+   */
+  private record Lead(Candidate candidate, int detours, int option, int order) {}
+
+  private static final Comparator<Lead> NEAREST_AND_NEWEST =
+      (one, other) ->
+          one.detours != other.detours ? one.detours - other.detours : other.order - one.order;
+
+  private final SubsetAutomaton subsetAutomaton;
+  private final MatchCache matchCache;
+
+  /** Null at the first place, where every candidate is known. */
+  private final WitnessSearch before;
+
+  /** The real step that the event before this place belongs to, its index, and all its places. */
+  private final RealStep step;
+
+  private final int at;
+  private final List<WitnessSearch> places;
+
+  /** At the first place, the acceptor's own state. */
+  private final RefinementState exact;
+
+  private final Set<Candidate> known = new HashSet<>();
+  private final List<Lead> reached = new ArrayList<>();
+
+  /** Candidates here whose hidden steps are untried. */
+  private final PriorityQueue<Lead> unexpanded = new PriorityQueue<>(2, NEAREST_AND_NEWEST);
+
+  /** Candidates of the place before that may yet lead here, and how many have been listed. */
+  private final PriorityQueue<Lead> arriving = new PriorityQueue<>(2, NEAREST_AND_NEWEST);
+
+  private int listed;
+
+  WitnessSearch(
+      SubsetAutomaton subsetAutomaton,
+      MatchCache matchCache,
+      RefinementState exact,
+      Set<Candidate> all) {
+    this.subsetAutomaton = subsetAutomaton;
+    this.matchCache = matchCache;
+    this.exact = exact;
+    before = null;
+    step = null;
+    at = 0;
+    places = null;
+    all.forEach(candidate -> reached.add(new Lead(candidate, 0, 0, reached.size())));
+  }
+
+  private WitnessSearch(WitnessSearch before, RealStep step, List<WitnessSearch> places) {
+    subsetAutomaton = before.subsetAutomaton;
+    matchCache = before.matchCache;
+    exact = null;
+    this.before = before;
+    this.step = step;
+    this.places = places;
+    at = places.size();
+  }
+
+  @Override
+  public RefinementState after(List<ObservedEvent> sightings) {
+    List<ObservedEvent> visible = RealStep.visiblePart(sightings);
+    if (visible.isEmpty()) {
+      return this;
+    }
+    var next = new RealStep(visible);
+    var chain = new ArrayList<WitnessSearch>(visible.size());
+    while (chain.size() < visible.size()) {
+      chain.add(new WitnessSearch(chain.isEmpty() ? this : chain.getLast(), next, chain));
+    }
+    WitnessSearch end = chain.getLast();
+    try {
+      int tries = 0;
+      while (end.reached.isEmpty() && tries < MOST_TRIES && end.tryOnce()) {
+        tries++;
+      }
+    } catch (ViolationFound _) {
+      return end.askAcceptor();
+    }
+    return end.reached.isEmpty() ? end.askAcceptor() : end;
+  }
+
+  /** Follows the most promising lead on the way to this place. Returns false if none is left. */
+  private boolean tryOnce() {
+    WitnessSearch best = null;
+    boolean arrives = false;
+    double least = Double.MAX_VALUE;
+    double distance = 0;
+    for (WitnessSearch place = this;
+        place.before != null && distance < least;
+        place = place.before) {
+      if (!place.unexpanded.isEmpty() && place.unexpanded.peek().detours + 1 + distance < least) {
+        best = place;
+        arrives = false;
+        least = place.unexpanded.peek().detours + 1 + distance;
+      }
+      distance += 1 / EVENTS_PER_HIDDEN_STEP;
+      while (place.listed < place.before.reached.size()) {
+        place.arriving.add(place.before.reached.get(place.listed++));
+      }
+      if (!place.arriving.isEmpty() && place.arriving.peek().detours + distance <= least) {
+        best = place;
+        arrives = true;
+        least = place.arriving.peek().detours + distance;
+      }
+    }
+    if (best != null && arrives) {
+      best.arrive(best.arriving.remove());
+    } else if (best != null) {
+      best.expand(best.unexpanded.remove());
+    }
+    return best != null;
+  }
+
+  private void arrive(Lead lead) {
+    ObjIntConsumer<Candidate> sink = (next, explained) -> places.get(explained - 1).add(next, 0);
+    Candidate from = lead.candidate;
+    List<Option> options = step.isOwnDoing(at) ? from.state().options() : null;
+    if (options == null) {
+      step.follow(from, at, sink);
+      return;
+    }
+    Event output = step.events.get(at).event();
+    // The first try is at the step that explained this output before. Any later one is at all.
+    StepInput likely = lead.option == 0 ? matchCache.causeOf(output) : null;
+    for (int pass = likely == null ? 1 : 0; pass < 2; pass++) {
+      for (int index = Math.max(0, lead.option - 1); index < options.size(); index++) {
+        Option option = options.get(index);
+        if ((pass == 0 ? option.stepInput.equals(likely) : option.habit.mayShow(output))
+            && step.follow(from.renaming(), option.transitions(), at, sink)) {
+          if (pass == 1) {
+            matchCache.explained(output, option.stepInput);
+          }
+          arriving.add(new Lead(from, lead.detours + 1, pass == 0 ? 1 : index + 2, lead.order));
+          return;
+        }
+      }
+    }
+  }
+
+  private void expand(Lead lead) {
+    List<Option> options = lead.candidate.state().options();
+    Renaming renaming = lead.candidate.renaming();
+    if (options == null) {
+      lead.candidate
+          .state()
+          .hidden()
+          .forEach(next -> add(new Candidate(next, renaming), lead.detours + 1));
+      return;
+    }
+    for (Option option : options) {
+      if (option.habit.mayBeHidden()) {
+        for (Transition transition : option.transitions()) {
+          if (transition.shown().isEmpty()) {
+            add(new Candidate(transition.target(), renaming), lead.detours + 1);
+          }
+        }
+      }
+    }
+  }
+
+  private void add(Candidate candidate, int detours) {
+    if (known.add(candidate)) {
+      var lead = new Lead(candidate, detours, 0, reached.size());
+      reached.add(lead);
+      unexpanded.add(lead);
+    }
+  }
+
+  private RefinementState askAcceptor() {
+    var steps = new ArrayDeque<RealStep>();
+    WitnessSearch place = this;
+    for (; place.before != null; place = place.before) {
+      if (place.at == 0) {
+        steps.addFirst(place.step);
+      }
+    }
+    RefinementState all = place.exact;
+    for (RealStep each : steps) {
+      all = all.after(each.events);
+    }
+    return subsetAutomaton.witness(all);
+  }
+}

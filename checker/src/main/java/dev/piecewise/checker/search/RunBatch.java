@@ -1,0 +1,256 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Search.Strategy;
+import dev.piecewise.checker.search.RareStates.Way;
+import dev.piecewise.checker.search.Scheduler.Weather;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.world.StepHistory;
+import dev.piecewise.checker.world.World;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Some runs of a {@link RandomSearch} on one thread, which learn from each other what is rare. */
+final class RunBatch {
+  /** Auditing a run for determinism makes it many times slower. */
+  private static final int AUDIT_ONE_IN = 256;
+
+  /** So does following every way in which the model explains it, and not just one. */
+  private static final int EVERY_EXPLANATION_ONE_IN = 16;
+
+  private static final int THRIFT_WHEN_TIMED = 8;
+  private static final int FIRST_SLOW_RUN = 50;
+
+  private static final int STEPS_BETWEEN_TURNS = 256;
+
+  /** Getting back to a rare state costs as much as a run, so several runs begin there. */
+  private static final int RUNS_PER_RESTART = 6;
+
+  private static final int SHORTEST_RESTART = 16;
+
+  /** In a hurry, most runs test the invariants only at so many steps. Most violations last. */
+  private static final int STEPS_PER_TEST = 5;
+
+  /** The share of runs that have no faults for a while at first. */
+  private static final double SPARED = 0.6;
+
+  private static final double AFTERSHOCK = 0.5;
+  private static final int LONGEST_AFTERSHOCK = 40;
+
+  private static final List<Limit> BUDGETS =
+      List.of(Limit.CRASHES, Limit.DAMAGED_DISKS, Limit.DUPLICATES, Limit.TIMERS, Limit.MISHAPS);
+
+  private final RandomSearch owner;
+  private final CheckSession checkSession;
+  private final Bounds bounds;
+  private final int stepsEach;
+  private final List<Strategy> strategies;
+  private final SplittableRandom random;
+  private final boolean hurried;
+
+  /** One for each aspect of novelty. Empty if no run restarts. */
+  private final List<RareStates> rare;
+
+  private long attempts;
+  private long freshRuns;
+  private long freshSteps;
+  private long restartedSteps;
+
+  RunBatch(RandomSearch owner, CheckSession checkSession, SplittableRandom random) {
+    this.owner = owner;
+    this.checkSession = checkSession;
+    this.random = random;
+    bounds = owner.search.bounds();
+    stepsEach = owner.search.stepsEach();
+    strategies = owner.search.strategies();
+    hurried = checkSession.resourceLimits.isTimed();
+    int ways = strategies.contains(Strategy.RESTARTS) ? StateNovelty.Aspect.values().length : 0;
+    rare = Stream.generate(RareStates::new).limit(ways).toList();
+  }
+
+  /** Makes the runs with these numbers. All those from one restart count as one. */
+  void run(long first, long end) {
+    for (long run = first; run < end && !owner.isOver(); run++) {
+      checkSession.limitAcceptor();
+      RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
+      if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
+        restart(from.pick(random));
+      } else {
+        begin(run);
+      }
+    }
+  }
+
+  private void begin(long run) {
+    long thrift = hurried ? THRIFT_WHEN_TIMED : 1;
+    // Against the clock the slow kinds of run come late, since a shallow bug should show at once.
+    long number = hurried ? freshRuns++ + AUDIT_ONE_IN * thrift - FIRST_SLOW_RUN : run;
+    boolean audited = number % (AUDIT_ONE_IN * thrift) == 0;
+    boolean witnessed = number % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
+    StepHistory start = owner.starts.get(random.nextInt(owner.starts.size()));
+    Strategy strategy = strategies.get(random.nextInt(strategies.size()));
+    // Even chances find a quarter as many hard bugs as the others do.
+    if (strategies.contains(Strategy.SWARM)
+        && random.nextInt(strategy == Strategy.UNIFORM ? 5 : 2) > 0) {
+      strategy = Strategy.SWARM;
+    }
+    var way = new Way(start, start.length(), FaultWindow.NO_NODE);
+    // A slow check would otherwise spend its first seconds on one run.
+    int steps = hurried && (audited || !witnessed) ? Math.min(stepsEach, 100) : lengthOfRun();
+    freshSteps +=
+        attempt(
+            () -> checkSession.resume(start, start.length(), audited, witnessed),
+            way,
+            strategy,
+            steps);
+  }
+
+  /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
+  private int lengthOfRun() {
+    boolean early =
+        owner.goal == null && !checkSession.check.finishes().isEmpty() && random.nextInt(3) == 0;
+    return early ? (int) Math.pow(stepsEach, Math.sqrt(random.nextDouble())) : stepsEach;
+  }
+
+  private void restart(Way way) {
+    var copies =
+        new Supplier<World>() {
+          private Supplier<World> original;
+
+          @Override
+          public World get() {
+            original =
+                original != null
+                    ? original
+                    : checkSession.resume(way.history(), way.origin(), false, true).copies();
+            return original.get();
+          }
+        };
+    restartedSteps += way.history().length();
+    int left = way.origin() + stepsEach - way.history().length();
+    for (int each = 0; each < RUNS_PER_RESTART && !owner.isOver(); each++) {
+      double share = random.nextDouble();
+      int steps = (int) (SHORTEST_RESTART * Math.pow((double) left / SHORTEST_RESTART, share));
+      restartedSteps += 1 + attempt(copies, way, Strategy.RESTARTS, Math.min(steps, left));
+    }
+  }
+
+  /** Makes one run, and returns how many steps it took. */
+  private int attempt(Supplier<World> start, Way way, Strategy strategy, int steps) {
+    World world = null;
+    boolean counts = true;
+    try {
+      world = start.get();
+      counts = walk(world, way, scheduler(strategy, steps), way.history().length() + steps);
+    } catch (SearchInconclusive searchInconclusive) {
+      if (searchInconclusive.steps != null) {
+        throw searchInconclusive;
+      } else if (searchInconclusive.isForWantOfResources() || checkSession.workerPool.isStopped()) {
+        return 0;
+      }
+      // The search goes on, since another run may show a violation for certain.
+      checkSession.unexplained =
+          new SearchInconclusive(
+              "cannot tell whether the model explains a run: " + searchInconclusive.getMessage(),
+              (world == null ? way.history() : world.history()).steps());
+    } catch (ViolationFound violationFound) {
+      throw new Counterexample(
+          violationFound.violation, (world == null ? way.history() : world.history()).steps());
+    }
+    int taken = world == null ? 0 : world.history().length() - way.history().length();
+    attempts++;
+    checkSession.schedules.add(counts ? 1 : 0);
+    checkSession.steps.add(taken);
+    return taken;
+  }
+
+  private Scheduler scheduler(Strategy strategy, int steps) {
+    // A short run from a rare state is there to meet a fault, so its faults come faster.
+    int span = strategy == Strategy.RESTARTS ? Math.min(stepsEach, 4 * steps) : stepsEach;
+    return switch (strategy) {
+      case UNIFORM -> SwarmScheduler.uniform(Weather.mild(bounds, span), random);
+      case PCT -> new PctScheduler(Weather.random(bounds, span, random), span, random);
+      case SWARM, RESTARTS -> SwarmScheduler.swarm(Weather.random(bounds, span, random), random);
+    };
+  }
+
+  /** Returns false if the time ended the run. */
+  private boolean walk(World world, Way way, Scheduler scheduler, int end) {
+    var steps = new RandomRun(world, scheduler, bounds, random);
+    if (way.node() != FaultWindow.NO_NODE) {
+      steps.pickOn(way.node());
+    } else if (random.nextDouble() < SPARED) {
+      steps.spareUntil(world.history().length() + random.nextInt(1 + stepsEach / 3));
+    }
+    if (hurried && random.nextInt(4) > 0) {
+      world.testInvariantsEvery(STEPS_PER_TEST);
+    }
+    StateNovelty stateNovelty = rare.isEmpty() ? null : new StateNovelty(world);
+    int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
+    do {
+      if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
+        checkSession.resourceLimits.takeTurn();
+        if (checkSession.resourceLimits.isTimeUp()) {
+          return false;
+        }
+      }
+      checkSession.coverage.visit(world);
+      if (steps.taken() != null) {
+        checkSession.coverage.marked(world.lastReaction().marks);
+      }
+      if (stateNovelty != null && world.history().length() < lastRestart) {
+        remember(world, steps, stateNovelty, way.origin());
+      }
+      if (owner.goal != null && owner.goal.holds(world)) {
+        owner.reached(world.history());
+        return true;
+      }
+    } while (world.history().length() < end && steps.step());
+    world.requireInvariants();
+    world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
+    LivenessChecker.requireToFinish(checkSession, world, random);
+    if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
+      shakeWhenSettled(world, scheduler);
+    }
+    return true;
+  }
+
+  /**
+   * Spends the crashes that are left on a system at rest. In the midst of a run, other work often
+   * brings about a recovery that would never have begun by itself.
+   */
+  private void shakeWhenSettled(World world, Scheduler scheduler) {
+    while (world.crashes() < bounds.most(Limit.CRASHES) && random.nextDouble() < AFTERSHOCK) {
+      var shock = new RandomRun(world, scheduler, bounds, random);
+      shock.crashNext();
+      int left = (int) Math.pow(LONGEST_AFTERSHOCK, random.nextDouble());
+      while (left > 0 && shock.step()) {
+        left--;
+      }
+      LivenessChecker.requireToFinish(checkSession, world, random);
+    }
+  }
+
+  private void remember(World world, RandomRun steps, StateNovelty stateNovelty, int origin) {
+    if (steps.taken() == null) {
+      if (steps.hasJustCrashed()) {
+        stateNovelty.lookAgain();
+      }
+      return;
+    }
+    double spent = 2.0 * (world.history().length() - origin) / stepsEach;
+    for (Limit budget : BUDGETS) {
+      spent += world.spent(budget) / (bounds.most(budget) + 1.0);
+    }
+    var way = new Way(world.history(), origin, steps.taken().target.address().node());
+    long[] kinds = stateNovelty.after(steps.taken());
+    for (int each = 0; each < kinds.length; each++) {
+      rare.get(each).visit(kinds[each], attempts, way, spent);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.world.StepHistory;
+import java.util.List;
+
+/** Finds the states at which a staged search begins. */
+record StartStates(CheckSession session) {
+  List<StepHistory> find(Search.Staged stage, int wanted) {
+    Search.Staged earlier = stage.finder() instanceof Search.Staged staged ? staged : null;
+    List<StepHistory> starts =
+        earlier == null ? List.of(StepHistory.EMPTY) : find(earlier, earlier.starts());
+    var finder = (Search.Deep) (earlier == null ? stage.finder() : earlier.then());
+    var search = new RandomSearch(session, finder, starts, stage.goal(), wanted);
+    search.run();
+    if (!search.found().isEmpty()) {
+      return search.found();
+    }
+    session.requireAllExplained();
+    session.resourceLimits.requireTime();
+    throw SearchInconclusive.unreached(List.of(stage.goal().name()));
+  }
+}

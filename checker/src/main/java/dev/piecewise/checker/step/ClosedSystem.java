@@ -1,0 +1,350 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.module.Composition;
+import dev.piecewise.checker.module.HidingScope;
+import dev.piecewise.checker.module.PrimitivePiece;
+import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A closed composition made ready to run: who owns each address, and who sees what. Thread-safe.
+ */
+public final class ClosedSystem {
+  private static final int SECOND_RUNS_WHEN_EXPLAINING = 5_000;
+
+  public final Check check;
+  public final Composition composition;
+
+  /** Whether this runs only a model, to explain what the real piece does. */
+  public final boolean explaining;
+
+  /** The main addresses of the machines that exist at first. They have the first slots. */
+  public final List<AddressOwner> roots = new ArrayList<>();
+
+  public final List<Composition.Watch> watches;
+
+  /** Every crash that the faults allow. */
+  public final List<StepInput.CrashNode> crashes = new ArrayList<>();
+
+  /** The classes of the machines and monitors that have been made. */
+  private final Set<Class<?>> classes;
+
+  private final HidingScope subject;
+  private final AtomicInteger secondRunsLeft = new AtomicInteger(SECOND_RUNS_WHEN_EXPLAINING);
+  private final Map<Ref<?>, AddressOwner> routes = new ConcurrentHashMap<>();
+  private final List<AddressOwner> homes = new CopyOnWriteArrayList<>();
+  private final List<Map<Interface<?>, Integer>> seenBy = new ArrayList<>();
+
+  /** The check's own pieces. */
+  public static ClosedSystem of(Check check) {
+    return new ClosedSystem(check, check.subject(), false, ConcurrentHashMap.newKeySet());
+  }
+
+  /** The check's model, in the place of the piece that should refine it. */
+  public static ClosedSystem ofModel(Check check) {
+    return ofModel(check, ConcurrentHashMap.newKeySet());
+  }
+
+  /** The same, and its machines count as part of this one's {@link #program}. */
+  public ClosedSystem model() {
+    return ofModel(check, classes);
+  }
+
+  private static ClosedSystem ofModel(Check check, Set<Class<?>> classes) {
+    Piece model = check.model().orElseThrow();
+    check.subject().composition().requireSameOutside(model.composition());
+    return new ClosedSystem(check, model, true, classes);
+  }
+
+  private ClosedSystem(Check check, Piece piece, boolean explaining, Set<Class<?>> classes) {
+    this.classes = classes;
+    this.check = check;
+    this.explaining = explaining;
+    composition = check.surrounding(piece).composition();
+    subject = piece.composition().scope();
+    watches = explaining ? List.of() : composition.watches();
+    if (watches.size() > Integer.numberOfTrailingZeros(ObservedEvent.REFINEMENT)) {
+      throw new CompositionError(
+          "The check %s has more than 30 monitors. Merge some.", check.name());
+    }
+    List<PrimitivePiece> parts = composition.parts();
+    parts.forEach(_ -> seenBy.add(new ConcurrentHashMap<>()));
+    parts.subList(0, explaining ? subject.to() : parts.size()).stream()
+        .flatMap(PrimitivePiece::addresses)
+        .map(address -> route(address).home)
+        .distinct()
+        .forEach(roots::add);
+    // A model must follow the real piece through crashes of nodes that only the real piece uses.
+    Stream.concat(parts.stream(), check.subject().composition().parts().stream())
+        .flatMap(PrimitivePiece::addresses)
+        .map(Ref::node)
+        .distinct()
+        .sorted()
+        .filter(check.faults()::mayCrash)
+        .forEach(
+            node ->
+                check
+                    .faults()
+                    .kinds()
+                    .forEach(kind -> crashes.add(new StepInput.CrashNode(node, kind))));
+  }
+
+  /** A model that only explains is tested for determinism in its first steps, and as a stand-in. */
+  boolean wantsSecondRun() {
+    return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
+  }
+
+  /**
+   * Throws {@link ViolationFound} if one of the check's predicates can see the JVM's order of a
+   * set.
+   */
+  public void vetPredicates() {
+    predicates().forEach(each -> NondeterminismScanner.requireNone(each.getClass(), "the check"));
+  }
+
+  /** The same for a machine or monitor. */
+  void vet(Class<?> type, String piece) {
+    NondeterminismScanner.requireNone(type, piece);
+    classes.add(type);
+  }
+
+  /** The code that the check has been seen to consist of. */
+  public ScannedProgram program() {
+    Stream<?> factories =
+        Stream.concat(Stream.of(composition), check.model().stream().map(Piece::composition))
+            .flatMap(each -> each.parts().stream())
+            .flatMap(primitivePiece -> primitivePiece.bindings().stream())
+            .map(PrimitivePiece.Binding::factory)
+            .map(it -> it instanceof PrimitivePiece.Sharing sharing ? sharing.maker() : it);
+    return ScannedProgram.ofParts(
+        classes,
+        Stream.of(predicates(), factories, watches.stream().map(Composition.Watch::factory))
+            .flatMap(each -> each)
+            .toList());
+  }
+
+  private Stream<?> predicates() {
+    return Stream.of(
+            check.invariants(),
+            check.goals(),
+            check.finishes(),
+            check.constraints(),
+            check.damageGuards(),
+            check.readiness())
+        .flatMap(List::stream)
+        .map(Condition::predicate);
+  }
+
+  public String nameOf(int part) {
+    return composition.parts().get(part).name();
+  }
+
+  public String subjectName() {
+    return composition.name(subject);
+  }
+
+  public boolean isSubject(int part) {
+    return subject.contains(part);
+  }
+
+  public AddressOwner home(int slot) {
+    return homes.get(slot);
+  }
+
+  /** Null if no piece owns the address. */
+  public AddressOwner route(Ref<?> address) {
+    AddressOwner addressOwner = routes.get(address);
+    return addressOwner != null ? addressOwner : resolve(address);
+  }
+
+  private synchronized AddressOwner resolve(Ref<?> address) {
+    int owner = ownerOf(address);
+    if (owner < 0 || routes.containsKey(address)) {
+      return routes.get(address);
+    }
+    PrimitivePiece primitivePiece = composition.parts().get(owner);
+    PrimitivePiece.Binding binding = primitivePiece.binding(address.face());
+    boolean shared = binding.shared().contains(address);
+    Ref<?> main =
+        shared
+            ? binding.shared().getFirst()
+            : binding.shared().isEmpty() ? address.as(binding.faces().getFirst()) : address;
+    AddressOwner home = main.equals(address) ? null : resolve(main);
+    PrimitivePiece.Root root =
+        shared
+            ? new PrimitivePiece.Root(main, Map.of(), true)
+            : primitivePiece.roots().stream()
+                .filter(each -> each.address().equals(main))
+                .findFirst()
+                .orElse(null);
+    var addressOwner =
+        new AddressOwner(
+            address,
+            owner,
+            binding,
+            home,
+            home == null ? homes.size() : home.slot,
+            seenBy(owner, address.face()),
+            root);
+    if (home == null) {
+      homes.add(addressOwner);
+    }
+    routes.put(address, addressOwner);
+    return addressOwner;
+  }
+
+  private int ownerOf(Ref<?> address) {
+    List<PrimitivePiece> parts = composition.parts();
+    int[] binders =
+        IntStream.range(0, parts.size())
+            .filter(part -> parts.get(part).binding(address.face()) != null)
+            .toArray();
+    return binders.length == 1
+        ? binders[0]
+        : IntStream.of(binders)
+            .filter(part -> parts.get(part).claims(address))
+            .findFirst()
+            .orElse(-1);
+  }
+
+  /** Where a part's send or creation really goes, if the side conditions allow it. */
+  AddressOwner routeFrom(int part, Ref<?> named, Object message) {
+    Map<Interface<?>, Interface<?>> links = composition.parts().get(part).links();
+    Ref<?> address =
+        links.isEmpty() ? named : named.as(links.getOrDefault(named.face(), named.face()));
+    AddressOwner addressOwner = route(address);
+    if (addressOwner == null) {
+      throw misuse(
+          part,
+          message,
+          address,
+          "which no piece owns",
+          "Add the piece that binds it, or its model.");
+    }
+    if (addressOwner.part() != part || addressOwner.root == null) {
+      for (HidingScope.Hiding hiding : composition.hidings()) {
+        if (hiding.face().equals(address.face())
+            && (hiding.contains(part) != hiding.contains(addressOwner.part())
+                || (hiding.contains(part) && isOnlyClaimedOutside(hiding, address)))) {
+          throw misuse(
+              part,
+              message,
+              address,
+              "across the border where it is hidden",
+              "Hide it only once both ends are composed.");
+        }
+      }
+    }
+    return addressOwner;
+  }
+
+  /**
+   * A sibling's model does not bind the sibling's private interfaces, yet the address is theirs.
+   */
+  private boolean isOnlyClaimedOutside(HidingScope.Hiding hiding, Ref<?> address) {
+    List<PrimitivePiece> parts = composition.parts();
+    return !address.isGenerated()
+        && parts.subList(hiding.from(), hiding.to()).stream()
+            .noneMatch(each -> each.claims(address))
+        && parts.stream().anyMatch(each -> each.claims(address));
+  }
+
+  /**
+   * Throws if a message that is visible outside a piece holds a reference that is private to it.
+   */
+  void requireNoLeak(int part, InFlightMessage inFlightMessage) {
+    Values.forEachRef(
+        inFlightMessage.message(),
+        carried -> {
+          for (HidingScope.Hiding secret : composition.hidings()) {
+            if (secret.contains(part)
+                && secret.face().equals(carried.face())
+                && !hidesToo(secret, part, inFlightMessage.to().face())) {
+              throw misuse(
+                  part,
+                  inFlightMessage.message(),
+                  inFlightMessage.to(),
+                  "with a reference to the hidden interface " + carried.face(),
+                  "Hand out a public interface instead, or do not hide this one.");
+            }
+          }
+        });
+  }
+
+  private boolean hidesToo(HidingScope.Hiding secret, int part, Interface<?> face) {
+    return composition.hidings().stream()
+        .anyMatch(
+            each ->
+                each.face().equals(face)
+                    && each.contains(part)
+                    && secret.from() <= each.from()
+                    && each.to() <= secret.to());
+  }
+
+  private ViolationFound misuse(
+      int part, Object message, Ref<?> address, String problem, String advice) {
+    String act =
+        message == null ? " creates" : " sends " + message.getClass().getSimpleName() + " to";
+    return new ViolationFound(
+        Kind.COMPOSITION,
+        nameOf(part) + act + " interface " + address.face() + ", " + problem,
+        nameOf(part),
+        "The address is " + address + ". " + advice);
+  }
+
+  private int seenBy(int part, Interface<?> face) {
+    Integer known = seenBy.get(part).get(face);
+    if (known != null) {
+      return known;
+    }
+    int bits =
+        check.model().isPresent() && subject.shows(part, face) ? ObservedEvent.REFINEMENT : 0;
+    for (int index = 0; index < watches.size(); index++) {
+      bits |= watches.get(index).scope().shows(part, face) ? 1 << index : 0;
+    }
+    seenBy.get(part).put(face, bits);
+    return bits;
+  }
+
+  /** Null if nobody sees it. */
+  public ObservedEvent sightingOf(AddressOwner target, InFlightMessage delivered) {
+    return target.seenBy == 0
+        ? null
+        : new ObservedEvent(
+            new Event.Delivered(delivered.to(), delivered.message()), target.seenBy, true);
+  }
+
+  /** Null if nobody sees it. */
+  public ObservedEvent sightingOf(Emission emission) {
+    AddressOwner target = emission.target();
+    InFlightMessage inFlightMessage = emission.envelope();
+    int bits =
+        seenBy(emission.part(), target.address().face())
+            | (inFlightMessage == null ? target.seenBy : 0);
+    if (bits == 0) {
+      return null;
+    }
+    Event event =
+        inFlightMessage == null
+            ? new Event.Created(target.address())
+            : new Event.Sent(
+                inFlightMessage.to(), inFlightMessage.message(), inFlightMessage.localSender());
+    return new ObservedEvent(event, bits, !isSubject(emission.part()));
+  }
+}

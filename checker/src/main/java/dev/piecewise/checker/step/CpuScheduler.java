@@ -1,0 +1,121 @@
+package dev.piecewise.checker.step;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Shares some cores among searches that all run at once. A thread works only while it has a turn,
+ * and the next turn goes to the search that has had least for its weight. Turns start short, so
+ * that every search soon gets a look, and grow, so that switching costs little.
+ *
+ * <p>A thread asks for a turn only where it holds no lock, and gives it up whenever it waits.
+ */
+public final class CpuScheduler {
+  private static final long SHORTEST_NANOS = 25_000_000;
+  private static final long LONGEST_NANOS = 1_000_000_000;
+
+  /** A turn is this much of what its search has had so far. */
+  private static final double GROWTH = 0.25;
+
+  private static final double FAVOUR = 3;
+
+  private final List<Turn> waiting = new ArrayList<>();
+  private int free;
+  private volatile boolean stopped;
+
+  public CpuScheduler(int cores) {
+    free = cores;
+  }
+
+  /** Makes the time of every search end now. */
+  public void stop() {
+    stopped = true;
+  }
+
+  /** One search's claim on the cores. */
+  public final class Share {
+    private final double weight;
+    private volatile BooleanSupplier favoured = () -> false;
+    private long usedNanos;
+
+    public Share(double weight) {
+      this.weight = weight;
+    }
+
+    /** A search that has yet to get where it must would otherwise end without a verdict. */
+    public void favourWhile(BooleanSupplier behind) {
+      favoured = behind;
+    }
+
+    public double usedSeconds() {
+      synchronized (CpuScheduler.this) {
+        return usedNanos / 1e9;
+      }
+    }
+
+    boolean isStopped() {
+      return stopped;
+    }
+
+    /** Returns when this thread has a turn that has not run out. */
+    void take(SearchWorker searchWorker) {
+      Turn last = searchWorker.turn;
+      if (last == null || System.nanoTime() - last.endNanos > 0) {
+        var next = new Turn(this, favoured.getAsBoolean() ? FAVOUR * weight : weight);
+        synchronized (CpuScheduler.this) {
+          waiting.add(next);
+          searchWorker.endTurn();
+          deal();
+        }
+        next.dealt.acquireUninterruptibly();
+        searchWorker.turn = next;
+      }
+    }
+  }
+
+  final class Turn {
+    private final Share share;
+    private final double weight;
+    private final Semaphore dealt = new Semaphore(0);
+    private long endNanos;
+    private boolean ended;
+
+    private Turn(Share share, double weight) {
+      this.weight = weight;
+      this.share = share;
+    }
+
+    /** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
+    private void begin() {
+      long nanos = Math.clamp((long) (GROWTH * share.usedNanos), SHORTEST_NANOS, LONGEST_NANOS);
+      share.usedNanos += nanos;
+      endNanos = System.nanoTime() + nanos;
+      dealt.release();
+    }
+
+    void end() {
+      synchronized (CpuScheduler.this) {
+        if (!ended) {
+          ended = true;
+          share.usedNanos += System.nanoTime() - endNanos;
+          free++;
+          deal();
+        }
+      }
+    }
+  }
+
+  private void deal() {
+    for (; free > 0 && !waiting.isEmpty(); free--) {
+      Turn next =
+          Collections.min(
+              waiting, Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
+      waiting.remove(next);
+      next.begin();
+    }
+  }
+}

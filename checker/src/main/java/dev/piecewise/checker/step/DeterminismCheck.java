@@ -1,0 +1,79 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.value.CannotCopy;
+import dev.piecewise.checker.value.ObjectSnapshot;
+import dev.piecewise.machine.Machine;
+import java.util.function.Function;
+
+/**
+ * A handler that was run twice on copies of one state, with unordered collections iterating both
+ * ways, and did the same both times.
+ */
+public record DeterminismCheck(MachineState after, ObjectSnapshot frozen, HandlerEffects reaction) {
+  public static DeterminismCheck run(
+      ClosedSystem closedSystem,
+      AddressOwner home,
+      ObjectSnapshot before,
+      StepInput stepInput,
+      Choices choices) {
+    var machineState = (MachineState) before.thaw();
+    Object machine = machineState.machine;
+    StepInput copy;
+    try {
+      copy = withCopy(stepInput, ObjectSnapshot::thaw);
+    } catch (CannotCopy e) {
+      throw ViolationFound.thrown(
+          e,
+          HandlerRun.handler(machine == null ? Machine.class : machine.getClass(), stepInput),
+          closedSystem.nameOf(home.part()));
+    }
+    HandlerEffects handlerEffects =
+        HandlerRun.run(closedSystem, home, machineState, copy, choices, true);
+    var determinismCheck =
+        new DeterminismCheck(machineState, machineState.freeze(closedSystem, home), handlerEffects);
+    if (closedSystem.wantsSecondRun()
+        && !determinismCheck.repeats(
+            closedSystem, home, before, stepInput, choices, ObjectSnapshot::thawBackwards)) {
+      boolean order =
+          determinismCheck.repeats(
+              closedSystem, home, before, stepInput, choices, ObjectSnapshot::thaw);
+      throw new ViolationFound(
+          Kind.NONDETERMINISM,
+          HandlerRun.handler(machine.getClass(), stepInput) + " is not deterministic",
+          closedSystem.nameOf(home.part()),
+          order
+              ? "What it does depends on the order of a hash set or map. Use a TreeMap, a TreeSet"
+                  + " or a list."
+              : "It did two different things from one state. Look for static state, clocks and"
+                  + " identity hashes.");
+    }
+    return determinismCheck;
+  }
+
+  private boolean repeats(
+      ClosedSystem closedSystem,
+      AddressOwner home,
+      ObjectSnapshot before,
+      StepInput stepInput,
+      Choices choices,
+      Function<ObjectSnapshot, Object> thaw) {
+    var machineState = (MachineState) thaw.apply(before);
+    Choices again = Choices.following(choices.made());
+    try {
+      HandlerEffects other =
+          HandlerRun.run(closedSystem, home, machineState, withCopy(stepInput, thaw), again, false);
+      return again.sameAs(choices)
+          && other.emissions.equals(reaction.emissions)
+          && machineState.freeze(closedSystem, home).equals(frozen);
+    } catch (ViolationFound _) {
+      return false;
+    }
+  }
+
+  private static StepInput withCopy(StepInput stepInput, Function<ObjectSnapshot, Object> thaw) {
+    return stepInput.machine() != null
+        ? stepInput
+        : (StepInput) thaw.apply(ObjectSnapshot.of(stepInput));
+  }
+}

@@ -1,0 +1,348 @@
+package dev.piecewise.checker.step;
+
+import static dev.piecewise.checker.step.StepInput.kindOf;
+
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.value.Values;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.ModelContext;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Spontaneous;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** One run of one handler. Both kinds of search go through here, so they agree on what it does. */
+public final class HandlerRun implements ModelContext, Disk, WatchedCall {
+  /** A handler that calls its context more often than this is taken to be in an endless loop. */
+  private static final int MOST_EFFECTS = 100_000;
+
+  private final ClosedSystem closedSystem;
+  private final AddressOwner home;
+  private final MachineState machineState;
+  private final StepInput stepInput;
+  private final Choices choices;
+  private final boolean audited;
+  private final Class<?> machineClass;
+  private final HandlerEffects handlerEffects = new HandlerEffects();
+  private Ref<?> self;
+  private boolean stopping;
+  private int effects;
+
+  private HandlerRun(
+      ClosedSystem closedSystem,
+      AddressOwner home,
+      MachineState machineState,
+      StepInput stepInput,
+      Choices choices,
+      boolean audited) {
+    this.closedSystem = closedSystem;
+    this.home = home;
+    this.machineState = machineState;
+    this.stepInput = stepInput;
+    this.choices = choices;
+    this.audited = audited;
+    machineClass = machineState.machine == null ? Machine.class : machineState.machine.getClass();
+    self = home.address();
+  }
+
+  /**
+   * Changes the machine in place.
+   *
+   * @param audited whether to spend time on testing that what it emits are values, and on notes
+   */
+  public static HandlerEffects run(
+      ClosedSystem closedSystem,
+      AddressOwner home,
+      MachineState machineState,
+      StepInput stepInput,
+      Choices choices,
+      boolean audited) {
+    var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
+    SearchWorker.enter(handlerRun);
+    try {
+      handlerRun.dispatch();
+    } catch (RuntimeException | Error e) {
+      throw ViolationFound.thrown(e, handlerRun.handler(), handlerRun.piece());
+    } finally {
+      SearchWorker.enter(null);
+    }
+    if (handlerRun.stopping) {
+      machineState.stop();
+    }
+    closedSystem
+        .check
+        .onlooker()
+        .handled(
+            closedSystem.composition.parts().get(home.part()),
+            handlerRun.machineClass,
+            stepInput,
+            handlerRun.handlerEffects);
+    return handlerRun.handlerEffects;
+  }
+
+  private void dispatch() {
+    switch (stepInput) {
+      case StepInput.Start _ -> {
+        machineState.awaitsStart = false;
+        machineState.machine.start(this);
+      }
+      case StepInput.Deliver(InFlightMessage inFlightMessage) -> receive(inFlightMessage);
+      case StepInput.Duplicate(InFlightMessage inFlightMessage) -> receive(inFlightMessage);
+      case StepInput.Remind remind -> {
+        cancel(remind.reminder());
+        remind(remind.reminder());
+      }
+      case StepInput.Synced _ -> remind(machineState.storage().finishSync());
+      case StepInput.Act act ->
+          ActionCollector.of((Spontaneous) machineState.machine, self, piece())
+              .get(act)
+              .accept(this);
+      case StepInput.BackUp _ -> machineState.storage().backUp();
+      case StepInput.Lose _, StepInput.CrashNode _ ->
+          throw new AssertionError(stepInput + " runs no handler");
+    }
+  }
+
+  private void remind(Object reminder) {
+    handlerEffects.reminder = reminder;
+    machineState.machine.remind(reminder, this);
+  }
+
+  private void receive(InFlightMessage inFlightMessage) {
+    if (home.isShared()) {
+      self = inFlightMessage.to();
+    }
+    if (machineState.machine != null) {
+      machineState.machine.receive(inFlightMessage.message(), this);
+    }
+  }
+
+  static String handler(Class<?> machine, StepInput stepInput) {
+    return machine.getSimpleName()
+        + switch (stepInput) {
+          case StepInput.Deliver(InFlightMessage inFlightMessage) ->
+              ".receive(" + kindOf(inFlightMessage.message()) + ")";
+          case StepInput.Duplicate(InFlightMessage inFlightMessage) ->
+              ".receive(" + kindOf(inFlightMessage.message()) + ")";
+          case StepInput.Remind remind -> ".remind(" + kindOf(remind.reminder()) + ")";
+          case StepInput.Synced _ -> ".remind(after a sync)";
+          case StepInput.Act act -> "'s step \"" + act.name() + "\"";
+          default -> ".start";
+        };
+  }
+
+  private String handler() {
+    return handler(machineClass, stepInput);
+  }
+
+  private String piece() {
+    return closedSystem.nameOf(home.part());
+  }
+
+  /** What to report if this never ends. */
+  @Override
+  public Violation hang(String detail) {
+    return new Violation(Kind.HANG, handler() + " never returns", piece(), detail);
+  }
+
+  /** The step so far, or null if it is a model's step in explaining another. */
+  @Override
+  public Step step() {
+    return closedSystem.explaining ? null : new Step(stepInput, choices.made(), Step.WHOLE);
+  }
+
+  private void count() {
+    if (++effects > MOST_EFFECTS) {
+      throw new ViolationFound(hang("It called its context " + MOST_EFFECTS + " times."), false);
+    }
+  }
+
+  private void requireValue(Object value, String verb) {
+    count();
+    Objects.requireNonNull(value, "a message, reminder or stored value is null");
+    Class<?> mutable = audited ? Values.mutablePart(value) : null;
+    if (mutable != null) {
+      throw new ViolationFound(
+          Kind.NONDETERMINISM,
+          handler()
+              + " "
+              + verb
+              + " "
+              + kindOf(value)
+              + ", which holds a mutable "
+              + mutable.getSimpleName(),
+          piece(),
+          "Whoever shares it could change it later. Use records with no equals of their own, Bytes"
+              + " and List.copyOf.");
+    }
+  }
+
+  @Override
+  public Ref<?> self() {
+    return self;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Renaming keeps an interface's messages.
+  public <M> Ref<M> self(Interface<M> face) {
+    return (Ref<M>)
+        self.as(closedSystem.composition.parts().get(home.part()).links().getOrDefault(face, face));
+  }
+
+  @Override
+  public ModelContext at(Ref<?> address) {
+    AddressOwner addressOwner = closedSystem.route(address);
+    if (addressOwner == null || addressOwner.home != home) {
+      throw new IllegalArgumentException(address + " is not one of this model's addresses");
+    }
+    self = home.isShared() ? address : self;
+    return this;
+  }
+
+  @Override
+  public <M> void send(Ref<M> to, M message) {
+    requireValue(message, "sends");
+    AddressOwner target =
+        closedSystem.routeFrom(home.part(), to, to.face().messages().cast(message));
+    var inFlightMessage =
+        new InFlightMessage(target.address(), message, to.node() == self.node() ? self : null);
+    if (audited) {
+      closedSystem.requireNoLeak(home.part(), inFlightMessage);
+    }
+    handlerEffects.emissions.add(new Emission(target, inFlightMessage, self.node(), home.part()));
+  }
+
+  /** The name depends only on the creator's own history, never on the schedule. */
+  @Override
+  public <M> Ref<M> create(Interface<M> face) {
+    String origin = (closedSystem.explaining ? "~" : "") + self.face() + "." + self.node();
+    return spawn(
+        face,
+        self.name()
+            + Ref.GENERATED
+            + origin
+            + "."
+            + machineState.incarnation()
+            + "."
+            + machineState.nextCreation());
+  }
+
+  @Override
+  public <M> Ref<M> create(Interface<M> face, String name) {
+    if (name.indexOf(Ref.GENERATED) >= 0) {
+      throw new IllegalArgumentException("only generated names may contain " + Ref.GENERATED);
+    }
+    return spawn(face, name);
+  }
+
+  @SuppressWarnings("unchecked") // Renaming keeps an interface's messages.
+  private <M> Ref<M> spawn(Interface<M> face, String name) {
+    count();
+    AddressOwner target = closedSystem.routeFrom(home.part(), face.at(self.node(), name), null);
+    handlerEffects.emissions.add(new Emission(target, null, self.node(), home.part()));
+    return (Ref<M>) target.address();
+  }
+
+  @Override
+  public void stop() {
+    if (home.isShared()) {
+      throw new IllegalStateException("a shared model cannot stop");
+    }
+    stopping = true;
+  }
+
+  @Override
+  public void setTimer(Object reminder, Duration earliest, Duration latest) {
+    arm(reminder, StepInput.Urgency.TIMER);
+    handlerEffects.timers.add(new HandlerEffects.Timer(reminder, earliest, latest));
+  }
+
+  @Override
+  public void onSuspicion(int node, Object reminder) {
+    arm(reminder, StepInput.Urgency.SUSPICION);
+  }
+
+  @Override
+  public void soon(Object reminder) {
+    arm(reminder, StepInput.Urgency.SOON);
+  }
+
+  private void arm(Object reminder, StepInput.Urgency urgency) {
+    requireValue(reminder, "arms");
+    cancel(reminder);
+    machineState.armed.add(new MachineState.Armed(reminder, urgency));
+  }
+
+  @Override
+  public void cancel(Object reminder) {
+    machineState.armed.removeIf(each -> each.reminder().equals(reminder));
+  }
+
+  @Override
+  public int choose(int bound) {
+    count();
+    return choices.choose(bound);
+  }
+
+  @Override
+  public long incarnation() {
+    return machineState.incarnation() + 1L;
+  }
+
+  @Override
+  public long clockMillis() {
+    return choose(
+        closedSystem
+            .check
+            .clockReadingsByNode()
+            .getOrDefault(self.node(), closedSystem.check.clockReadings()));
+  }
+
+  @Override
+  public void mark(String name) {
+    count();
+    handlerEffects.marks.add(name);
+  }
+
+  @Override
+  public Disk disk() {
+    return this;
+  }
+
+  @Override
+  public Object get(Bytes key) {
+    return machineState.storage().get(key);
+  }
+
+  @Override
+  public List<Row> scan(Bytes from, Bytes to, int limit) {
+    return machineState.storage().scan(from, to, limit);
+  }
+
+  @Override
+  public void write(List<? extends Change> changes) {
+    List<Change> copy = List.copyOf(changes);
+    copy.forEach(
+        change -> requireValue(change instanceof Put put ? put.value() : change, "stores"));
+    machineState.storage().write(copy);
+    note("write ", copy);
+  }
+
+  @Override
+  public void sync(Object reminder) {
+    requireValue(reminder, "syncs with");
+    machineState.storage().sync(reminder);
+    note("sync, then ", reminder);
+  }
+
+  private void note(String verb, Object value) {
+    if (audited) {
+      handlerEffects.notes.add(verb + Values.render(value));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.piecewise.checker.step;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** A thread that runs users' handlers, and shows its {@link WorkerPool} which one. */
+public final class SearchWorker extends Thread {
+  static final String ABANDONED = "was still at work long after its time, and was abandoned";
+
+  private static final long STACK_BYTES = 8 << 20;
+
+  final AtomicReference<WatchedCall> running = new AtomicReference<>();
+
+  /** The steps that led to the running handler. Its own step is passed in, if it is a real one. */
+  volatile Function<Step, List<Step>> whereabouts = _ -> List.of();
+
+  /** Null unless cores are shared, and this thread has had one. */
+  volatile CpuScheduler.Turn turn;
+
+  private volatile boolean abandoned;
+
+  SearchWorker(Runnable task) {
+    super(null, task, "piecewise-search", STACK_BYTES);
+    // A handler that never returns cannot be stopped, and must not keep the JVM alive.
+    setDaemon(true);
+  }
+
+  void abandon() {
+    abandoned = true;
+    endTurn(); // A handler that hangs would keep its turn for ever.
+  }
+
+  void endTurn() {
+    CpuScheduler.Turn ending = turn;
+    turn = null;
+    if (ending != null) {
+      ending.end();
+    }
+  }
+
+  /** For a thread that is about to wait, or has no more to do. */
+  static void rest() {
+    if (currentThread() instanceof SearchWorker searchWorker) {
+      searchWorker.endTurn();
+    }
+  }
+
+  /** Shows the watchdog a call that begins, or null when it has ended. */
+  public static void enter(WatchedCall watchedCall) {
+    if (currentThread() instanceof SearchWorker searchWorker) {
+      if (watchedCall != null && searchWorker.abandoned) {
+        throw new SearchInconclusive(ABANDONED);
+      }
+      searchWorker.running.lazySet(watchedCall);
+    }
+  }
+
+  static boolean isInCall() {
+    return currentThread() instanceof SearchWorker searchWorker
+        && searchWorker.running.get() != null;
+  }
+
+  /** Says how to get a trace if this thread hangs. */
+  public static void whereabouts(Function<Step, List<Step>> steps) {
+    if (currentThread() instanceof SearchWorker searchWorker) {
+      searchWorker.whereabouts = steps;
+    }
+  }
+}

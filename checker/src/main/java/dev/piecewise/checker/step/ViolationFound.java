@@ -1,0 +1,65 @@
+package dev.piecewise.checker.step;
+
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.value.CannotCopy;
+import dev.piecewise.machine.BrokenPromise;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Carries a violation from where it is noticed to the search. */
+public final class ViolationFound extends RuntimeException {
+  private static final int FRAMES_SHOWN = 6;
+
+  public final transient Violation violation;
+
+  /** Whether the blame belongs to whoever sent the message that was being handled. */
+  public final boolean ofSender;
+
+  public ViolationFound(Kind kind, String promise, String blames, String detail) {
+    this(new Violation(kind, promise, blames, detail), false);
+  }
+
+  public ViolationFound(Violation violation, boolean ofSender) {
+    super(violation.headline(), null, false, false);
+    this.violation = violation;
+    this.ofSender = ofSender;
+  }
+
+  /** What it means that a user's code threw. */
+  public static ViolationFound thrown(Throwable thrown, String handler, String piece) {
+    return switch (thrown) {
+      case ViolationFound violationFound -> violationFound;
+      case BrokenPromise broken ->
+          new ViolationFound(
+              new Violation(
+                  Kind.ASSERTION,
+                  String.valueOf(broken.getMessage()),
+                  piece,
+                  "in " + handler + frames(thrown, 1)),
+              broken instanceof UnexpectedInput);
+      case CannotCopy cannot ->
+          new ViolationFound(
+              Kind.NONDETERMINISM,
+              handler + " has state that cannot be copied",
+              piece,
+              cannot.getMessage());
+      default ->
+          new ViolationFound(
+              Kind.EXCEPTION,
+              handler + " throws " + thrown.getClass().getSimpleName(),
+              piece,
+              thrown + frames(thrown, FRAMES_SHOWN));
+    };
+  }
+
+  private static String frames(Throwable thrown, int most) {
+    return Stream.of(thrown.getStackTrace())
+        .filter(frame -> !frame.getClassName().equals(Require.class.getName()))
+        .limit(most)
+        .map(frame -> "\n  at " + frame)
+        .collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,276 @@
+package dev.piecewise.checker.value;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objenesis.ObjenesisStd;
+import org.objenesis.instantiator.ObjectInstantiator;
+
+/** How the objects of one class are taken apart and put together again. */
+final class ClassLayout {
+  enum Kind {
+    ATOM,
+    RECORD,
+    OPTIONAL,
+    FIXED_LIST,
+    FIXED_SET,
+    FIXED_MAP,
+    LIST,
+    DEQUE,
+    LINKED_LIST,
+    HEAP,
+    HASH_SET,
+    LINKED_SET,
+    TREE_SET,
+    HASH_MAP,
+    LINKED_MAP,
+    TREE_MAP,
+    ENUM_MAP,
+    CLONEABLE,
+    ARRAY,
+    LAMBDA,
+    OBJECT,
+    UNSUPPORTED
+  }
+
+  private static final Set<Class<?>> ATOMS =
+      Set.of(
+          String.class,
+          Boolean.class,
+          Byte.class,
+          Short.class,
+          Character.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigInteger.class,
+          BigDecimal.class,
+          Duration.class,
+          Instant.class,
+          UUID.class,
+          OptionalInt.class,
+          OptionalLong.class,
+          Class.class,
+          Bytes.class,
+          Ref.class,
+          Interface.class);
+
+  private static final Map<Class<?>, Kind> CONTAINERS =
+      Map.ofEntries(
+          Map.entry(Optional.class, Kind.OPTIONAL),
+          Map.entry(ArrayList.class, Kind.LIST),
+          Map.entry(ArrayDeque.class, Kind.DEQUE),
+          Map.entry(LinkedList.class, Kind.LINKED_LIST),
+          Map.entry(PriorityQueue.class, Kind.HEAP),
+          Map.entry(HashSet.class, Kind.HASH_SET),
+          Map.entry(UnorderedCollections.MutableSet.class, Kind.HASH_SET),
+          Map.entry(UnorderedCollections.BackwardSet.class, Kind.HASH_SET),
+          Map.entry(UnorderedCollections.FixedSet.class, Kind.FIXED_SET),
+          Map.entry(LinkedHashSet.class, Kind.LINKED_SET),
+          Map.entry(TreeSet.class, Kind.TREE_SET),
+          Map.entry(HashMap.class, Kind.HASH_MAP),
+          Map.entry(UnorderedCollections.MutableMap.class, Kind.HASH_MAP),
+          Map.entry(UnorderedCollections.BackwardMap.class, Kind.HASH_MAP),
+          Map.entry(UnorderedCollections.FixedMap.class, Kind.FIXED_MAP),
+          Map.entry(LinkedHashMap.class, Kind.LINKED_MAP),
+          Map.entry(TreeMap.class, Kind.TREE_MAP),
+          Map.entry(EnumMap.class, Kind.ENUM_MAP),
+          Map.entry(BitSet.class, Kind.CLONEABLE));
+
+  private static final Pattern FIXED =
+      Pattern.compile("java\\.util\\.(ImmutableCollections\\$|Collections\\$(Empty|Singleton)).*");
+
+  private static final ClassValue<ClassLayout> SHAPES =
+      new ClassValue<>() {
+        @Override
+        protected ClassLayout computeValue(Class<?> type) {
+          return new ClassLayout(type);
+        }
+      };
+
+  final Class<?> type;
+  final Kind kind;
+  final Field[] fields;
+
+  /** Whether the types alone show that its objects are values, with no sets or maps inside. */
+  final boolean flat;
+
+  /**
+   * The fields of a record whose constructor was seen to leave {@link UnorderedCollections} alone.
+   */
+  final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
+
+  private final Constructor<?> constructor;
+  private final ObjectInstantiator<?> instantiator;
+
+  static ClassLayout of(Object object) {
+    return SHAPES.get(object.getClass());
+  }
+
+  private ClassLayout(Class<?> type) {
+    this.type = type;
+    kind = kindOf(type);
+    boolean composite = kind == Kind.RECORD || kind == Kind.LAMBDA;
+    fields = composite || kind == Kind.OBJECT ? fieldsOf(type) : new Field[0];
+    constructor = composite ? constructorOf(type, fields) : null;
+    instantiator = kind == Kind.OBJECT ? new ObjenesisStd().getInstantiatorOf(type) : null;
+    flat =
+        kind == Kind.ATOM
+            || (kind == Kind.RECORD
+                && Stream.of(fields).allMatch(field -> isAtom(field.getType())));
+  }
+
+  private static boolean isAtom(Class<?> type) {
+    return type.isPrimitive() || Enum.class.isAssignableFrom(type) || ATOMS.contains(type);
+  }
+
+  private static Kind kindOf(Class<?> type) {
+    if (isAtom(type)) {
+      return Kind.ATOM;
+    } else if (CONTAINERS.containsKey(type)) {
+      return CONTAINERS.get(type);
+    } else if (type.isArray()) {
+      return Kind.ARRAY;
+    } else if (EnumSet.class.isAssignableFrom(type)) {
+      return Kind.CLONEABLE;
+    } else if (FIXED.matcher(type.getName()).matches()) {
+      return List.class.isAssignableFrom(type)
+          ? Kind.FIXED_LIST
+          : Set.class.isAssignableFrom(type) ? Kind.FIXED_SET : Kind.FIXED_MAP;
+    }
+    for (Class<?> each = type;
+        each != Object.class && each != Record.class;
+        each = each.getSuperclass()) {
+      if (!each.getModule().isOpen(each.getPackageName(), ClassLayout.class.getModule())) {
+        return Kind.UNSUPPORTED;
+      }
+    }
+    // A bare Object has nothing but its identity, which a copy loses.
+    if (type == Object.class
+        || Context.class.isAssignableFrom(type)
+        || Disk.class.isAssignableFrom(type)) {
+      return Kind.UNSUPPORTED;
+    }
+    if (type.isRecord()) {
+      return hasOwnEquals(type) ? Kind.UNSUPPORTED : Kind.RECORD;
+    }
+    return type.isHidden() ? Kind.LAMBDA : Kind.OBJECT;
+  }
+
+  /** States are merged by their values' equality. The compiler's own method is final. */
+  private static boolean hasOwnEquals(Class<?> record) {
+    try {
+      return !Modifier.isFinal(record.getMethod("equals", Object.class).getModifiers());
+    } catch (NoSuchMethodException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** The fields that an enum adds, if it is open to reflection. */
+  static Field[] fieldsOf(Enum<?> constant) {
+    return Stream.of(constant.getDeclaringClass().getDeclaredFields())
+        .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
+        .toArray(Field[]::new);
+  }
+
+  private static Field[] fieldsOf(Class<?> type) {
+    var fields = new ArrayList<Field>();
+    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          fields.add(field);
+        }
+      }
+    }
+    return fields.toArray(Field[]::new);
+  }
+
+  private static Constructor<?> constructorOf(Class<?> type, Field[] fields) {
+    try {
+      var constructor =
+          type.getDeclaredConstructor(
+              Stream.of(fields).map(Field::getType).toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Whether its objects can change, leaving aside the objects that they point to. */
+  boolean isMutable() {
+    return switch (kind) {
+      case ATOM, RECORD, OPTIONAL, FIXED_LIST, FIXED_SET, FIXED_MAP, LAMBDA -> false;
+      case OBJECT -> Stream.of(fields).anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
+      default -> true;
+    };
+  }
+
+  Object get(Object object, int field) {
+    return get(object, fields[field]);
+  }
+
+  static Object get(Object object, Field field) {
+    try {
+      return field.get(object);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  void set(Object object, int field, Object value) {
+    try {
+      fields[field].set(object, value);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** An object whose constructor has not run. */
+  Object allocate() {
+    return instantiator.newInstance();
+  }
+
+  /** A record or lambda, from the values of its fields. */
+  Object construct(Object[] values) {
+    try {
+      return constructor.newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot rebuild a " + type.getName(), e);
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package dev.piecewise.checker.value;
+
+import dev.piecewise.checker.value.ClassLayout.Kind;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
+
+/** Flattens an object graph into tokens. Plain values are tokens themselves, and so are shared. */
+final class SnapshotWriter {
+  private static final Set<Class<?>> STATELESS_COMPARATORS =
+      Set.of(Comparator.reverseOrder().getClass(), String.CASE_INSENSITIVE_ORDER.getClass());
+
+  final List<Object> tokens = new ArrayList<>(64);
+  final IdentityHashMap<Object, Integer> seen = new IdentityHashMap<>();
+  private Field lastField;
+
+  private final boolean vetsRecords;
+
+  /** How many sets and maps so far iterate in an order that the checker has not chosen. */
+  private int unruly;
+
+  /** Where there is a collection whose order rests on objects that can change, or null. */
+  private String delicate;
+
+  /** How many times so far an object that can change was met. */
+  private int mutables;
+
+  SnapshotWriter(Object root) {
+    this(root, true);
+  }
+
+  private SnapshotWriter(Object root, boolean vetsRecords) {
+    this.vetsRecords = vetsRecords;
+    add(root);
+  }
+
+  /**
+   * Such a collection is filled by code that may read parts of the copy which are still missing.
+   */
+  void requireFaithfulCopy() {
+    if (delicate != null && !copyIsAlike()) {
+      throw new CannotCopy(
+          delicate
+              + " is a sorted or linked collection whose copy comes out differently. Order it by"
+              + " its elements alone, and let no record's constructor read it or copy it.");
+    }
+  }
+
+  private boolean copyIsAlike() {
+    try {
+      return new SnapshotWriter(new SnapshotReader(tokens.toArray(), false).whole())
+          .tokens.equals(tokens);
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
+
+  /** Adds a key or a comparator of a sorted or linked collection. */
+  private void addOrderly(Object part) {
+    Field holder = lastField;
+    int before = mutables;
+    add(part);
+    lastField = holder;
+    if (delicate == null && mutables > before) {
+      delicate = where();
+    }
+  }
+
+  private void add(Object object) {
+    if (Values.isPlain(object)) {
+      tokens.add(object);
+      return;
+    }
+    ClassLayout classLayout = ClassLayout.of(object);
+    unruly += UnorderedCollections.isUnruly(object, classLayout) ? 1 : 0;
+    switch (classLayout.kind) {
+      case RECORD -> addRecord(object, classLayout);
+      case LAMBDA -> addAll(classLayout.kind, classLayout, Values.parts(object, classLayout));
+      case OPTIONAL -> addAll(classLayout.kind, null, Values.parts(object, classLayout));
+      case FIXED_LIST -> {
+        addAll(classLayout.kind, null, Values.parts(object, classLayout));
+        tokens.add(Values.toleratesNull(object));
+      }
+      case FIXED_SET -> {
+        addAll(classLayout.kind, null, sortedKeys((Set<?>) object));
+        tokens.add(Values.toleratesNull(object));
+      }
+      case FIXED_MAP -> {
+        addMap(classLayout.kind, (Map<?, ?>) object, false);
+        tokens.add(Values.toleratesNull(object));
+      }
+      case UNSUPPORTED -> addUnsupported(object);
+      default -> {
+        mutables++;
+        Integer index = seen.putIfAbsent(object, seen.size());
+        if (index == null) {
+          addMutable(object, classLayout);
+        } else {
+          tokens.add(new ObjectSnapshot.Again(index));
+        }
+      }
+    }
+  }
+
+  private void addRecord(Object record, ClassLayout classLayout) {
+    tokens.add(new ObjectSnapshot.Open(Kind.RECORD, classLayout, classLayout.fields.length));
+    for (int field = 0; field < classLayout.fields.length; field++) {
+      int before = unruly;
+      add(classLayout.get(record, field));
+      if (vetsRecords && unruly > before && !classLayout.keepingStandIns.contains(field)) {
+        requireStandInsKept(record);
+        classLayout.keepingStandIns.add(field);
+      }
+    }
+  }
+
+  /** A record can be rebuilt only by its constructor, which may undo the checker's order. */
+  private static void requireStandInsKept(Object record) {
+    Object copy =
+        new SnapshotReader(new SnapshotWriter(record, false).tokens.toArray(), false).whole();
+    if (new SnapshotWriter(copy, false).unruly > 0) {
+      throw new CannotCopy(
+          "The constructor of "
+              + record.getClass().getSimpleName()
+              + " copies a set or map that has no order, so the order would differ from one JVM to"
+              + " the next. Hold a sorted list, or make the copy before calling the constructor.");
+    }
+  }
+
+  private void addMutable(Object object, ClassLayout classLayout) {
+    Kind kind = classLayout.kind;
+    switch (kind) {
+      case OBJECT -> {
+        tokens.add(new ObjectSnapshot.Open(kind, classLayout, classLayout.fields.length));
+        for (int field = 0; field < classLayout.fields.length; field++) {
+          lastField = classLayout.fields[field];
+          add(classLayout.get(object, field));
+        }
+      }
+      case ARRAY -> {
+        int length = Array.getLength(object);
+        tokens.add(new ObjectSnapshot.Open(kind, classLayout, length));
+        for (int at = 0; at < length; at++) {
+          add(Array.get(object, at));
+        }
+      }
+      case CLONEABLE -> {
+        Object copy = SnapshotReader.copyOfBits(object);
+        tokens.add(new ObjectSnapshot.Open(kind, null, 0));
+        tokens.add(new ObjectSnapshot.Kept(copy, copy));
+      }
+      case HASH_SET -> addAll(kind, null, sortedKeys((Set<?>) object));
+      case HASH_MAP -> addMap(kind, (Map<?, ?>) object, false);
+      case LINKED_MAP -> {
+        requireInsertionOrder(object);
+        addMap(kind, (Map<?, ?>) object, true);
+      }
+      case TREE_MAP, ENUM_MAP -> addMap(kind, (Map<?, ?>) object, true);
+      default -> {
+        var elements = (Collection<?>) object;
+        tokens.add(new ObjectSnapshot.Open(kind, null, elements.size()));
+        addOrdering(object);
+        boolean keyed = kind == Kind.HEAP || elements instanceof Set<?>;
+        elements.forEach(keyed ? this::addOrderly : this::add);
+      }
+    }
+  }
+
+  private void addAll(Kind kind, ClassLayout classLayout, List<?> parts) {
+    tokens.add(new ObjectSnapshot.Open(kind, classLayout, parts.size()));
+    parts.forEach(this::add);
+  }
+
+  private void addMap(Kind kind, Map<?, ?> map, boolean ordered) {
+    tokens.add(new ObjectSnapshot.Open(kind, null, 2 * map.size()));
+    addOrdering(map);
+    if (ordered) {
+      map.forEach(
+          (key, value) -> {
+            addOrderly(key);
+            add(value);
+          });
+    } else {
+      for (Object key : sortedKeys(map.keySet())) {
+        add(key);
+        add(map.get(key));
+      }
+    }
+  }
+
+  private void addOrdering(Object container) {
+    switch (container) {
+      case TreeMap<?, ?> map -> addComparator(map.comparator(), map.keySet(), at -> at - 1);
+      case TreeSet<?> set -> addComparator(set.comparator(), set, at -> at - 1);
+      case PriorityQueue<?> heap -> addComparator(heap.comparator(), heap, at -> (at - 1) / 2);
+      case EnumMap<?, ?> map -> {
+        EnumMap<?, ?> empty = map.clone();
+        empty.clear();
+        tokens.add(new ObjectSnapshot.Kept(empty, null));
+      }
+      case LinkedHashMap<?, ?> map -> requireFound(map.keySet());
+      case LinkedHashSet<?> set -> requireFound(set);
+      default -> {}
+    }
+  }
+
+  /** A copy is hashed anew, which would repair a collection whose keys have changed in place. */
+  private void requireFound(Set<?> keys) {
+    for (Object key : keys) {
+      if (!keys.contains(key)) {
+        throw new CannotCopy(
+            where()
+                + " has a key whose hash code has changed. Take an element out before changing it,"
+                + " and put it back afterwards.");
+      }
+    }
+  }
+
+  /**
+   * A copy is sorted anew, which would repair a collection whose keys have changed in place.
+   *
+   * @param earlier for each place but the first, that of an element which must not be greater
+   */
+  @SuppressWarnings("unchecked")
+  private void addComparator(Comparator<?> order, Collection<?> keys, IntUnaryOperator earlier) {
+    var actual = (Comparator<Object>) (order == null ? Comparator.<String>naturalOrder() : order);
+    int most = keys instanceof PriorityQueue<?> ? 0 : -1;
+    Object[] all = keys.toArray();
+    for (int at = 1; at < all.length; at++) {
+      if (actual.compare(all[earlier.applyAsInt(at)], all[at]) > most) {
+        throw new CannotCopy(
+            where()
+                + " is out of order, since something that it is sorted by has changed. Take an"
+                + " element out before changing it, and put it back afterwards.");
+      }
+    }
+    addOrderly(order);
+  }
+
+  private List<Object> sortedKeys(Set<?> keys) {
+    for (Object key : keys) {
+      if (Values.mutablePart(key) != null) {
+        throw new CannotCopy(
+            where()
+                + " is a hash set or map keyed by a mutable "
+                + key.getClass().getSimpleName()
+                + ". Key it by a record or another immutable value.");
+      }
+    }
+    return Values.sorted(keys);
+  }
+
+  /** The map does not tell which order it keeps, but an empty clone shows it. */
+  private void requireInsertionOrder(Object map) {
+    @SuppressWarnings("unchecked")
+    var probe = (LinkedHashMap<Object, Object>) ((LinkedHashMap<?, ?>) map).clone();
+    probe.clear();
+    probe.put(0, 0);
+    probe.put(1, 1);
+    probe.put(0, 1);
+    if (probe.firstEntry().getKey().equals(1)) {
+      throw new CannotCopy(
+          where()
+              + " is a LinkedHashMap in access order, which cannot be copied. Keep insertion order,"
+              + " and move an entry with putLast.");
+    }
+  }
+
+  private void addUnsupported(Object object) {
+    if (!(object instanceof Comparator<?>)) {
+      throw new CannotCopy(
+          where()
+              + " holds a "
+              + object.getClass().getName()
+              + ", which cannot be copied. Use plain classes, records with no equals of their own,"
+              + " arrays and the usual java.util collections.");
+    } else if (!STATELESS_COMPARATORS.contains(object.getClass())) {
+      throw new CannotCopy(
+          where()
+              + " holds a comparator that the JDK made, and what it captures can be neither copied"
+              + " nor compared. Write a lambda of two arguments, such as (a, b) ->"
+              + " Long.compare(a.due(), b.due()).");
+    }
+    tokens.add(new ObjectSnapshot.Kept(object, object.getClass()));
+  }
+
+  private String where() {
+    return lastField == null
+        ? "The value"
+        : "The field " + lastField.getDeclaringClass().getSimpleName() + "." + lastField.getName();
+  }
+}

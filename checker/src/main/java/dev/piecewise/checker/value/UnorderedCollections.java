@@ -1,0 +1,227 @@
+package dev.piecewise.checker.value;
+
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Stand-ins for the sets and maps that promise no order. They iterate in the order they were filled
+ * in, so the checker can try two orders and see whether a handler notices.
+ */
+final class UnorderedCollections {
+  private UnorderedCollections() {}
+
+  /** Whether this is a set or map whose order is up to the JVM. */
+  static boolean isUnruly(Object object, ClassLayout classLayout) {
+    int size =
+        switch (classLayout.kind) {
+          case FIXED_SET, HASH_SET -> ((Set<?>) object).size();
+          case FIXED_MAP, HASH_MAP -> ((Map<?, ?>) object).size();
+          default -> 0;
+        };
+    return size > 1 && classLayout.type.getNestHost() != UnorderedCollections.class;
+  }
+
+  static class MutableSet extends LinkedHashSet<Object> {}
+
+  static class MutableMap extends LinkedHashMap<Object, Object> {}
+
+  /**
+   * It iterates from the last to the first, so that what a handler adds is in another order too.
+   */
+  static final class BackwardSet extends MutableSet {
+    @Override
+    public Iterator<Object> iterator() {
+      return reversed().iterator();
+    }
+
+    @Override
+    public Object[] toArray() {
+      return reversed().toArray();
+    }
+
+    @Override
+    public <T> T[] toArray(T[] array) {
+      return reversed().toArray(array);
+    }
+  }
+
+  /** The same for a map. */
+  static final class BackwardMap extends MutableMap {
+    @Override
+    public Set<Object> keySet() {
+      return sequencedKeySet().reversed();
+    }
+
+    @Override
+    public Collection<Object> values() {
+      return sequencedValues().reversed();
+    }
+
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return sequencedEntrySet().reversed();
+    }
+
+    @Override
+    public void forEach(BiConsumer<? super Object, ? super Object> action) {
+      entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
+    }
+
+    @Override
+    public void replaceAll(BiFunction<? super Object, ? super Object, ?> change) {
+      entrySet().forEach(entry -> entry.setValue(change.apply(entry.getKey(), entry.getValue())));
+    }
+  }
+
+  /** As strict as {@code Set.of}: it refuses null, and mutators that would change nothing. */
+  static final class FixedSet extends AbstractSet<Object> {
+    private final Set<Object> elements;
+
+    FixedSet(Collection<?> ordered) {
+      elements = Collections.unmodifiableSet(new LinkedHashSet<>(ordered));
+    }
+
+    @Override
+    public Iterator<Object> iterator() {
+      return elements.iterator();
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+
+    @Override
+    public boolean contains(Object element) {
+      return elements.contains(Objects.requireNonNull(element));
+    }
+
+    @Override
+    public boolean addAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean remove(Object element) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean removeIf(Predicate<? super Object> test) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean retainAll(Collection<?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void clear() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  /** As strict as {@code Map.of}. */
+  static final class FixedMap extends AbstractMap<Object, Object> {
+    private final Map<Object, Object> entries;
+
+    FixedMap(Map<Object, Object> ordered) {
+      entries = Collections.unmodifiableMap(ordered);
+    }
+
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return entries.entrySet();
+    }
+
+    @Override
+    public Object get(Object key) {
+      return entries.get(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return entries.containsKey(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsValue(Object value) {
+      return entries.containsValue(Objects.requireNonNull(value));
+    }
+
+    @Override
+    public void putAll(Map<?, ?> others) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object putIfAbsent(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object remove(Object key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean remove(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object replace(Object key, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean replace(Object key, Object old, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void replaceAll(BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object compute(Object key, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object computeIfAbsent(Object key, Function<? super Object, ?> make) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object computeIfPresent(
+        Object key, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Object merge(
+        Object key, Object value, BiFunction<? super Object, ? super Object, ?> change) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

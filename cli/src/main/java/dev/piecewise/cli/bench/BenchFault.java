@@ -1,0 +1,28 @@
+package dev.piecewise.cli.bench;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A fault whose stall is measured. All but one are aimed at the hottest shard, or its leader. */
+enum BenchFault {
+  /** The busiest node that leads no shard. */
+  KILL_COORDINATOR(250),
+  KILL_LEADER(500),
+  PAUSE(1_000),
+  CUT_OFF(1_000),
+  SPLIT(500),
+  MOVE(500);
+
+  /** The longest stall that is acceptable. */
+  final int limitMs;
+
+  BenchFault(int limitMs) {
+    this.limitMs = limitMs;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,28 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import java.util.List;
+
+/** A machine's part of the shared log, whose syncs start only when its lane's turn ends. */
+record DeferredSyncDisk(Disk disk, MachineInstance owner) implements Disk {
+  @Override
+  public Object get(Bytes key) {
+    return disk.get(key);
+  }
+
+  @Override
+  public List<Row> scan(Bytes from, Bytes to, int limit) {
+    return disk.scan(from, to, limit);
+  }
+
+  @Override
+  public void write(List<? extends Change> changes) {
+    disk.write(changes);
+  }
+
+  @Override
+  public void sync(Object reminder) {
+    owner.machineLoop.syncSharedLog(new LoopTask.Synced(owner, reminder));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.piecewise.runtime;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Which class answers under some interfaces, on which threads, and with what disk.
+ *
+ * @param factory is given the new machine's address under its main interface
+ * @param faces the main one first; its name and the machine's identify the disk
+ * @param family machines with the same family and name share a thread
+ * @param pools the memory that its machines draw on, by name; any other name has no limit
+ * @param mail how the messages count that are on their way to its machines from other threads
+ */
+public record MachineBinding(
+    Function<Ref<?>, ? extends Machine<?>> factory,
+    List<Interface<?>> faces,
+    StorageKind storage,
+    String family,
+    Map<String, MemoryPool> pools,
+    Mail mail) {
+  /** Local links neither drop nor block, so a large message counts against its sender's pool. */
+  public record Mail(MemoryPool pool, ToLongFunction<Object> bytes) {
+    static final Mail UNCOUNTED = new Mail(new MemoryPool(0), _ -> 0);
+  }
+
+  /** With no disk, in a family of its own. */
+  public static MachineBinding of(
+      Function<Ref<?>, ? extends Machine<?>> factory, Interface<?> main, Interface<?>... others) {
+    List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
+    return new MachineBinding(
+        factory, faces, StorageKind.NONE, main.name(), Map.of(), Mail.UNCOUNTED);
+  }
+
+  public MachineBinding storing(StorageKind otherStorage) {
+    return new MachineBinding(factory, faces, otherStorage, family, pools, mail);
+  }
+
+  /**
+   * Joins a family. Its names are dealt to the threads in turn. A machine with a generated name
+   * stays on its creator's thread instead.
+   */
+  public MachineBinding placedWith(String otherFamily) {
+    return new MachineBinding(factory, faces, storage, otherFamily, pools, mail);
+  }
+
+  public MachineBinding drawingOn(Map<String, MemoryPool> otherPools) {
+    return new MachineBinding(factory, faces, storage, family, otherPools, mail);
+  }
+
+  public MachineBinding countingMail(MemoryPool pool, ToLongFunction<Object> bytes) {
+    return new MachineBinding(factory, faces, storage, family, pools, new Mail(pool, bytes));
+  }
+
+  Interface<?> main() {
+    return faces.getFirst();
+  }
+}

@@ -1,0 +1,193 @@
+package dev.piecewise.runtime.codec;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.ContainerSerializer.Kind;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Every type reachable from the registered ones, with its number and shape. Fixed once built. */
+final class TypeRegistry {
+  record Entry(Class<?> type, int number, TypeSerializer shape) {}
+
+  private final IdentityHashMap<Class<?>, Entry> byType = new IdentityHashMap<>();
+  private final IntObjectMap<Entry> byNumber = new IntObjectHashMap<>();
+  private final Set<Class<?>> expanded = new HashSet<>();
+  private final SortedSet<String> facts = new TreeSet<>();
+  private final TypeNumbers numbers;
+
+  TypeRegistry(
+      Collection<? extends Interface<?>> interfaces,
+      Collection<? extends Class<?>> types,
+      TypeNumbers numbers) {
+    this.numbers = numbers;
+    for (ScalarSerializer scalarSerializer : ScalarSerializer.values()) {
+      add(scalarSerializer.type(), scalarSerializer);
+      facts.add(
+          "#%d is %s".formatted(numbers.of(scalarSerializer.type()), scalarSerializer.spelling()));
+    }
+    var any = new PolymorphicSerializer(this, Object.class);
+    for (Kind kind : List.of(Kind.LIST, Kind.SET, Kind.MAP, Kind.OPTIONAL)) {
+      add(kind.type, new ContainerSerializer(kind, any, any));
+      facts.add("#%d is %s".formatted(numbers.of(kind.type), kind.type.getSimpleName()));
+    }
+    var references = new RefSerializer();
+    add(Ref.class, references);
+    facts.add("#%d is Ref".formatted(numbers.of(Ref.class)));
+    shapeOf(Envelope.class);
+    for (Interface<?> face : interfaces) {
+      references.register(face);
+      facts.add("interface " + face.name());
+      shapeOf(face.messages());
+    }
+    for (Class<?> type : types) {
+      shapeOf(type);
+    }
+  }
+
+  Entry entryFor(Class<?> type) {
+    return byType.get(type);
+  }
+
+  Entry entryOf(Object value) {
+    Entry entry = byType.get(value.getClass());
+    if (entry == null) {
+      entry = byType.get(generalTypeOf(value));
+    }
+    if (entry == null) {
+      throw new IllegalArgumentException("the codec was not given " + value.getClass());
+    }
+    return entry;
+  }
+
+  private static Class<?> generalTypeOf(Object value) {
+    return switch (value) {
+      case List<?> _ -> List.class;
+      case Set<?> _ -> Set.class;
+      case Map<?, ?> _ -> Map.class;
+      case Optional<?> _ -> Optional.class;
+      case Enum<?> constant -> constant.getDeclaringClass();
+      default -> value.getClass();
+    };
+  }
+
+  /** Null if there is none. */
+  Entry entryNumbered(int number) {
+    return byNumber.get(number);
+  }
+
+  List<String> facts() {
+    return List.copyOf(facts);
+  }
+
+  Set<Class<?>> types() {
+    return Set.copyOf(byType.keySet());
+  }
+
+  private TypeSerializer shapeOf(Type type) {
+    return switch (type) {
+      case Class<?> plain -> shapeOf(plain, new Type[] {Object.class});
+      case ParameterizedType generic ->
+          shapeOf((Class<?>) generic.getRawType(), generic.getActualTypeArguments());
+      case WildcardType wildcard -> shapeOf(wildcard.getUpperBounds()[0]);
+      case TypeVariable<?> variable -> shapeOf(variable.getBounds()[0]);
+      default -> throw new IllegalArgumentException(type + " is not a value");
+    };
+  }
+
+  private TypeSerializer shapeOf(Class<?> declared, Type[] arguments) {
+    Class<?> type = MethodType.methodType(declared).wrap().returnType();
+    for (Kind kind : Kind.values()) {
+      if (type != Object.class && type.isAssignableFrom(kind.type)) {
+        return new ContainerSerializer(
+            kind, shapeOf(arguments[0]), shapeOf(arguments[arguments.length - 1]));
+      }
+    }
+    if (type.isRecord() && type != Ref.class) {
+      // A generic record's components are open, so what they may hold has to be known.
+      for (Type argument : arguments) {
+        shapeOf(argument instanceof TypeVariable<?> ? Object.class : argument);
+      }
+    }
+    if (byType.containsKey(type)) {
+      return byType.get(type).shape();
+    }
+    if (type.isRecord()) {
+      return addRecord(type);
+    }
+    if (type.isEnum()) {
+      return addEnum(type);
+    }
+    if (type != Object.class && !type.isInterface()) {
+      throw new IllegalArgumentException(type.getTypeName() + " is not a value");
+    }
+    if (type.isSealed() && expanded.add(type)) {
+      for (Class<?> permitted : type.getPermittedSubclasses()) {
+        shapeOf(permitted);
+      }
+    }
+    return new PolymorphicSerializer(this, type);
+  }
+
+  private TypeSerializer addRecord(Class<?> type) {
+    var shape = new RecordSerializer(type, numbers.of(type));
+    add(type, shape);
+    facts.add(shape.spelling());
+    var parts = new ArrayList<TypeSerializer>();
+    RecordComponent[] components = type.getRecordComponents();
+    for (int i = 0; i < components.length; i++) {
+      RecordComponent component = components[i];
+      TypeSerializer part;
+      try {
+        part = shapeOf(component.getGenericType());
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s, in %s.%s".formatted(e.getMessage(), type.getName(), component.getName()), e);
+      }
+      parts.add(part);
+      // An int and an Integer differ in what their absence means.
+      String spelling =
+          component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
+      facts.add(
+          "%s %d %s: %s"
+              .formatted(
+                  shape.spelling(), TypeSerializer.FIRST_FIELD + i, component.getName(), spelling));
+    }
+    shape.define(parts);
+    return shape;
+  }
+
+  private TypeSerializer addEnum(Class<?> type) {
+    var shape = new EnumSerializer(type, numbers);
+    add(type, shape);
+    for (Object constant : type.getEnumConstants()) {
+      facts.add("%s constant %d".formatted(shape.spelling(), numbers.of((Enum<?>) constant)));
+    }
+    return shape;
+  }
+
+  private void add(Class<?> type, TypeSerializer typeSerializer) {
+    var entry = new Entry(type, numbers.of(type), typeSerializer);
+    Entry other = byNumber.put(entry.number(), entry);
+    if (other != null) {
+      throw new IllegalArgumentException(type + " and " + other.type() + " have the same number");
+    }
+    byType.put(type, entry);
+  }
+}

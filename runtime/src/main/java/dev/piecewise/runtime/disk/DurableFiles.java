@@ -1,0 +1,105 @@
+package dev.piecewise.runtime.disk;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Set;
+
+/** A synced file survives a power cut only if the names that lead to it do. */
+public final class DurableFiles {
+  private static final int PROBE_BYTES = 4 << 20;
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      Set.copyOf(PosixFilePermissions.fromString("rwx------"));
+
+  private DurableFiles() {}
+
+  /** Creates a folder and any missing parents, durably, for their owner alone. */
+  public static void create(Path folder) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
+    if (!Files.isDirectory(folder)) {
+      create(parent);
+      Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+      force(parent);
+    }
+  }
+
+  /**
+   * The same, and an empty folder that someone else has made for the purpose is closed to others
+   * too. One that holds anything may have other uses, and keeps its permissions.
+   */
+  public static void occupy(Path folder) throws IOException {
+    create(folder);
+    try (var entries = Files.list(folder)) {
+      if (entries.allMatch(entry -> entry.endsWith("lost+found"))) {
+        try {
+          Files.setPosixFilePermissions(folder, OWNER_ONLY);
+        } catch (FileSystemException _) {
+          // It is another user's, as a mounted volume may be. The folders made in it are private.
+        }
+      }
+    }
+  }
+
+  /** Deletes a folder with all that is in it, if it exists. */
+  public static void erase(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (var paths = Files.walk(folder)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  /** The bytes in a folder's files. */
+  public static long size(Path folder) throws IOException {
+    try (var paths = Files.walk(folder)) {
+      return paths.map(Path::toFile).filter(File::isFile).mapToLong(File::length).sum();
+    }
+  }
+
+  /** Throws unless the folder's disk has some room, and syncs what is written there. */
+  public static void probe(Path folder) throws IOException {
+    create(folder);
+    Path file = folder.resolve("probe");
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      for (var zeros = ByteBuffer.allocate(PROBE_BYTES); zeros.hasRemaining(); ) {
+        channel.write(zeros);
+      }
+      channel.force(true);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Says what went wrong with a file. Some exceptions say only which file it was. */
+  public static String explain(Exception failure) {
+    return switch (failure) {
+      case AccessDeniedException e -> "there is no permission for " + e.getFile();
+      case FileAlreadyExistsException e -> e.getFile() + " is not a folder";
+      case NoSuchFileException e -> e.getFile() + " does not exist";
+      case NotDirectoryException e -> e.getFile() + " is not a folder";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+
+  public static void force(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.piecewise.runtime.disk;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.codec.PackedChanges;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * A write-back table: the latest change to each row that RocksDB has yet to get. It lasts from one
+ * sync to the next, so a hot row is read here and reaches RocksDB once, and a row that is soon
+ * deleted never does.
+ *
+ * <p>One thread changes it. Once that one changes it no more, any may read.
+ */
+final class WriteBuffer implements PackedChanges.Visitor {
+  /** The value of a deleted row. No value encodes to nothing. */
+  private static final byte[] DELETED = new byte[0];
+
+  private static final int LEAST_SLOTS = 64;
+
+  /** A deleted range, which hides the rows that were added before {@code place}. */
+  record Range(Bytes from, Bytes to, int place) {
+    boolean covers(Bytes key) {
+      return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
+    }
+  }
+
+  private final RowArena rows;
+  private final List<Range> ranges = new ArrayList<>();
+
+  /** Open addressing: a key's hash above one more than the place of its row, or 0. */
+  private long[] slots;
+
+  private int keys;
+
+  /** A row before this place may lie under a range, so it is replaced and not overwritten. */
+  private int overwritableFrom;
+
+  /**
+   * Growing the index holds up the caller, so it starts with room for so many keys.
+   *
+   * @param spareIndex from {@link #release}, or null; it is used if it is of about the right size
+   */
+  WriteBuffer(int expectedKeys, long[] spareIndex, PagePool pagePool) {
+    rows = new RowArena(pagePool);
+    int size = Math.max(LEAST_SLOTS, Integer.highestOneBit(expectedKeys * 3));
+    boolean fits = spareIndex != null && spareIndex.length >= size && spareIndex.length <= 4 * size;
+    slots = fits ? spareIndex : new long[size];
+  }
+
+  /** Ends its life, once nobody reads it, and returns its index for another table to use. */
+  long[] release() {
+    rows.release();
+    Arrays.fill(slots, 0);
+    return slots;
+  }
+
+  int bytes() {
+    return rows.bytes();
+  }
+
+  int keys() {
+    return keys;
+  }
+
+  boolean isEmpty() {
+    return keys == 0 && ranges.isEmpty();
+  }
+
+  @Override
+  public void row(byte[] bytes, int keyAt, int keyLength, int valueLength) {
+    int hash = hash(bytes, keyAt, keyAt + keyLength);
+    int slot = slotFor(hash, bytes, keyAt, keyAt + keyLength);
+    int old = (int) slots[slot] - 1;
+    if (old >= overwritableFrom && rows.overwrite(old, bytes, keyAt + keyLength, valueLength)) {
+      return;
+    }
+    slots[slot] =
+        (long) hash << Integer.SIZE | (rows.add(bytes, keyAt, keyLength, valueLength) + 1);
+    if (old >= 0) {
+      rows.discard(old);
+    } else if (++keys > slots.length / 4 * 3) {
+      growIndex();
+    }
+  }
+
+  @Override
+  public void deleteRange(Bytes from, Bytes to) {
+    if (from.compareTo(to) < 0) {
+      overwritableFrom = rows.end();
+      ranges.add(new Range(from, to, overwritableFrom));
+    }
+  }
+
+  List<Range> ranges() {
+    return ranges;
+  }
+
+  /** The key's value, which is empty if it is deleted, or null if nothing here touches it. */
+  byte[] find(Bytes key) {
+    int hash = hash(key.unwrap(), 0, key.length());
+    int row = (int) slots[slotFor(hash, key.unwrap(), 0, key.length())] - 1;
+    for (int i = ranges.size() - 1; i >= 0 && ranges.get(i).place() > row; i--) {
+      if (ranges.get(i).covers(key)) {
+        return DELETED;
+      }
+    }
+    return row < 0 ? null : rows.valueAt(row);
+  }
+
+  /** The keys within a range, for a scan. They are put in order only as far as they are taken. */
+  final class Keys {
+    private final IntPriorityQueue left;
+
+    private Keys(IntArrayList within) {
+      left = new IntHeapPriorityQueue(within.elements(), within.size(), rows::compare);
+    }
+
+    /** The least one that is above {@code passed}, if that is not null; or null. */
+    Bytes after(Bytes passed) {
+      while (passed != null && !left.isEmpty() && rows.compare(left.firstInt(), passed) <= 0) {
+        left.dequeueInt();
+      }
+      return left.isEmpty() ? null : Bytes.wrap(rows.keyAt(left.firstInt()));
+    }
+  }
+
+  Keys keysWithin(Bytes from, Bytes to) {
+    return new Keys(rows.select(row -> isWithin(row, from, to) && !isHidden(row)));
+  }
+
+  /** Gives each key and its value in key order, unless a later range has deleted it. */
+  void forEachSurvivor(BiConsumer<byte[], byte[]> action) {
+    IntArrayList survivors = rows.select(row -> !isHidden(row));
+    survivors.sort(rows::compare);
+    survivors.forEach(row -> action.accept(rows.keyAt(row), rows.valueAt(row)));
+  }
+
+  private boolean isHidden(int row) {
+    for (int i = ranges.size() - 1; i >= 0 && ranges.get(i).place() > row; i--) {
+      if (isWithin(row, ranges.get(i).from(), ranges.get(i).to())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isWithin(int row, Bytes from, Bytes to) {
+    return rows.compare(row, from) >= 0 && rows.compare(row, to) < 0;
+  }
+
+  private void growIndex() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    for (long entry : old) {
+      if (entry != 0) {
+        int slot = (int) (entry >> Integer.SIZE) & (slots.length - 1);
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & (slots.length - 1);
+        }
+        slots[slot] = entry;
+      }
+    }
+  }
+
+  /** The slot that holds a key, or the empty one where it belongs. */
+  private int slotFor(int hash, byte[] key, int from, int to) {
+    for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
+      long entry = slots[slot];
+      if (entry == 0
+          || ((int) (entry >> Integer.SIZE) == hash
+              && rows.compare((int) entry - 1, key, from, to) == 0)) {
+        return slot;
+      }
+    }
+  }
+
+  private static int hash(byte[] key, int from, int to) {
+    int hash = Segment.checksum(key, from, to) * 0x9e3779b9;
+    return hash ^ (hash >>> 16);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.piecewise.store.contracts.log;
+
+/**
+ * A committed place in a shard's log, on which a command of another log depends. A log does not go
+ * on from disks alone until a member of each shard that it cites has been heard to hold that place.
+ * Nor does it while a log that has kept running cites a place which it lacks. So disks that went
+ * back to different moments cannot serve half of a transaction.
+ *
+ * @param originIndex the index of the last {@link RecoveryPoint} before that place
+ * @param originName that origin's incarnation
+ * @param term one that had committed an entry, and everything up to the position
+ */
+public record LogDependency(
+    int shard, long originIndex, long originName, long term, long position) {
+  public LogDependency after(long commands) {
+    return at(term, position + commands);
+  }
+
+  /** The start of this one's origin, which every place since then covers. */
+  public LogDependency origin() {
+    return at(0, 0);
+  }
+
+  /** Another place since the same origin. */
+  public LogDependency at(long otherTerm, long otherPosition) {
+    return new LogDependency(shard, originIndex, originName, otherTerm, otherPosition);
+  }
+
+  /** Whether a log that holds this place holds the other too. */
+  public boolean covers(LogDependency other) {
+    // The tail of an earlier term may be long enough, and hold other commands.
+    return origin().equals(other.origin()) && term >= other.term && position >= other.position;
+  }
+
+  /** Of two citations of one shard, the one that stands for both. */
+  public LogDependency orLater(LogDependency other) {
+    return other.term > term || (other.term == term && other.position > position) ? other : this;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.piecewise.store.contracts.ops;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.function.Function;
+
+/** What operations do, as pure functions. */
+public final class OpEvaluator {
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** The most that the values read by one list of operations may add up to. */
+  public static final int MAX_READ_BYTES = 8 << 20;
+
+  private OpEvaluator() {}
+
+  /** What one operation does to its key. */
+  public sealed interface Step {}
+
+  public record Held(VersionedValue after, OpResult result) implements Step {}
+
+  public record Failed(OpFailure why) implements Step {}
+
+  /** What a list of operations does. */
+  public sealed interface Run {}
+
+  /** Every operation held. {@code writes} has the last state of each key that changed. */
+  public record AllHeld(List<OpResult> results, SortedMap<Bytes, VersionedValue> writes)
+      implements Run {}
+
+  /** The operation at {@code index} was the first to be false. */
+  public record FailedAt(int index, OpFailure why) implements Run {}
+
+  /** Runs operations in order, each seeing the writes of those before it. */
+  public static Run run(List<? extends Op> ops, Function<Bytes, VersionedValue> store) {
+    var results = new ArrayList<OpResult>(ops.size());
+    var transactionOverlay = new TransactionOverlay(store);
+    long readBytes = 0;
+    for (Op op : ops) {
+      switch (transactionOverlay.apply(op)) {
+        case Failed(OpFailure why) -> {
+          return new FailedAt(results.size(), why);
+        }
+        case Held(_, OpResult opResult) -> {
+          // Counted as they come, since reads between appends each keep a copy of their own.
+          readBytes +=
+              opResult instanceof OpResult.Value(var value)
+                  ? value.orElse(Bytes.EMPTY).length()
+                  : 0;
+          if (readBytes > MAX_READ_BYTES) {
+            return new FailedAt(results.size(), OpFailure.TOO_LONG);
+          }
+          results.add(opResult);
+        }
+      }
+    }
+    return new AllHeld(List.copyOf(results), transactionOverlay.finish());
+  }
+
+  public static Step apply(Op op, VersionedValue versionedValue) {
+    Require.that(
+        !versionedValue.isOutline() || !examines(op), "a value is fetched before it is examined");
+    boolean present = versionedValue.isPresent();
+    return switch (op) {
+      case Op.Get _ -> new Held(versionedValue, new OpResult.Value(versionedValue.value()));
+      case Op.Exists _ -> counted(versionedValue, present ? 1 : 0);
+      case Op.Length _ -> counted(versionedValue, versionedValue.length());
+      case Op.Version _ -> counted(versionedValue, versionedValue.version());
+      case Op.Set set -> new Held(versionedValue.holding(set.value()), OpResult.DONE);
+      case Op.SetIfAbsent set ->
+          present ? counted(versionedValue, 0) : counted(versionedValue.holding(set.value()), 1);
+      case Op.SetIfPresent set ->
+          present ? counted(versionedValue.holding(set.value()), 1) : counted(versionedValue, 0);
+      case Op.Delete _ ->
+          present ? counted(versionedValue.emptied(), 1) : counted(versionedValue, 0);
+      case Op.Append append -> append(versionedValue, append.tail());
+      case Op.Increment increment -> add(versionedValue, increment.delta(), Long.MIN_VALUE, true);
+      case Op.Add add -> add(versionedValue, add.delta(), add.floor(), false);
+      case Op.IfEquals test ->
+          check(versionedValue, present && versionedValue.value().get().equals(test.value()));
+      case Op.IfAbsent _ -> check(versionedValue, !present);
+      case Op.IfPresent _ -> check(versionedValue, present);
+      case Op.IfVersion test -> check(versionedValue, versionedValue.version() == test.version());
+    };
+  }
+
+  /** Whether an operation can ever change its key. */
+  public static boolean mayWrite(Op op) {
+    return switch (op) {
+      case Op.Get _, Op.Exists _, Op.Length _, Op.Version _ -> false;
+      case Op.IfEquals _, Op.IfAbsent _, Op.IfPresent _, Op.IfVersion _ -> false;
+      case Op.Set _, Op.SetIfAbsent _, Op.SetIfPresent _, Op.Delete _ -> true;
+      case Op.Append _, Op.Increment _, Op.Add _ -> true;
+    };
+  }
+
+  /** Whether an operation needs the bytes of a value that is too long to be a number. */
+  public static boolean examines(Op op) {
+    return op instanceof Op.Get || op instanceof Op.IfEquals || op instanceof Op.Append;
+  }
+
+  /** A cell as a number, where absent counts as 0. Empty if it holds anything else. */
+  public static OptionalLong number(VersionedValue versionedValue) {
+    return versionedValue.isPresent()
+        ? Decimal.parse(versionedValue.value().get())
+        : OptionalLong.of(0);
+  }
+
+  private static Step add(VersionedValue versionedValue, long delta, long floor, boolean tellSum) {
+    OptionalLong number = number(versionedValue);
+    if (number.isEmpty()) {
+      return new Failed(OpFailure.NOT_AN_INTEGER);
+    }
+    long before = number.getAsLong();
+    long sum = before + delta;
+    if (delta < 0 ? sum > before : sum < before) {
+      return new Failed(OpFailure.OVERFLOW);
+    }
+    if (sum < floor) {
+      return new Failed(OpFailure.CONDITION);
+    }
+    VersionedValue after = versionedValue.holding(Decimal.format(sum));
+    return tellSum ? counted(after, sum) : new Held(after, OpResult.DONE);
+  }
+
+  private static Step append(VersionedValue versionedValue, Bytes tail) {
+    Bytes head = versionedValue.value().orElse(Bytes.EMPTY);
+    int length = head.length() + tail.length();
+    return length > MAX_VALUE_BYTES
+        ? new Failed(OpFailure.TOO_LONG)
+        : counted(versionedValue.holding(head.concat(tail)), length);
+  }
+
+  private static Step check(VersionedValue versionedValue, boolean holds) {
+    return holds ? new Held(versionedValue, OpResult.DONE) : new Failed(OpFailure.CONDITION);
+  }
+
+  private static Step counted(VersionedValue after, long number) {
+    return new Held(after, new OpResult.Count(number));
+  }
+}

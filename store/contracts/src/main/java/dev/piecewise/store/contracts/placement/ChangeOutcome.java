@@ -1,0 +1,44 @@
+package dev.piecewise.store.contracts.placement;
+
+/** How a {@link TopologyChange} ended. */
+public sealed interface ChangeOutcome {
+  /** It is as was asked, and perhaps was already. */
+  record Done() implements ChangeOutcome {}
+
+  /** The child owns the slots from {@code at} upwards. */
+  record Split(int child, int at) implements ChangeOutcome {}
+
+  record Joined(int node) implements ChangeOutcome {}
+
+  /** It was begun and given up: a node that it needed stayed down, or a drain was undone. */
+  record RolledBack() implements ChangeOutcome {}
+
+  /**
+   * Nothing has changed.
+   *
+   * @param subject the shard, node, slot or count that the reason is about
+   */
+  record Refused(Reason reason, int subject) implements ChangeOutcome {}
+
+  enum Reason {
+    NO_SUCH_SHARD,
+    NO_SUCH_NODE,
+    /** The slot is not the shard's, or would leave it none. */
+    BAD_SLOT,
+    /** A move names as many different nodes as the subject says. */
+    WRONG_COUNT,
+    /** The node was started to hold no shards. */
+    HOLDS_NO_SHARDS,
+    NODE_DRAINED,
+    NODE_DOWN,
+    /** Most of the shard's replicas are down, so it can agree to nothing. */
+    SHARD_DOWN,
+    /** Fewer nodes than the subject says are up and free to take a replica. */
+    TOO_FEW_NODES,
+    /** The node has not been drained, or its drain has not ended. */
+    NOT_DRAINED,
+    NODE_REMOVED,
+    /** A node that has been absent may hold shards again, but not the directory. */
+    WAS_ABSENT
+  }
+}

@@ -1,0 +1,145 @@
+package dev.piecewise.store.contracts.placement;
+
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A group of replicas: a shard's, or the directory's own. Ids are never used again.
+ *
+ * @param epoch that of the chart in which this last changed
+ * @param share empty for the directory, and for a child until its split is done
+ * @param members the preferred leader first; none once the split that made it has been called off
+ * @param membersEpoch that of the last move which has ended. The group's log holds it, so a log
+ *     that does not is obsolete
+ * @param pinned whether an operator chose the members
+ */
+public record ReplicaGroup(
+    int id,
+    long epoch,
+    Optional<OwnedSlots> share,
+    List<Integer> members,
+    long membersEpoch,
+    boolean pinned,
+    Optional<Task> task) {
+  public static final int DIRECTORY = -1;
+
+  /** The parent of a shard that the cluster was founded with. */
+  public static final int NO_PARENT = -2;
+
+  /** A shard's slots, with the shard that it had them from and the epoch of that split. */
+  public record OwnedSlots(SlotRange slots, int parent, long since) {}
+
+  /** A change that is under way. Its orders are numbered with the epoch of its group. */
+  public sealed interface Task {}
+
+  /**
+   * The members are being replaced.
+   *
+   * @param guests the other nodes that this move has ever aimed at, and the log may count on
+   */
+  public record Moving(List<Integer> to, List<Integer> guests) implements Task {
+    public Moving {
+      to = List.copyOf(to);
+      guests = List.copyOf(guests);
+    }
+  }
+
+  /** The two stages of a split, which is the task of its child. */
+  public sealed interface Birth extends Task {
+    int parent();
+
+    int at();
+  }
+
+  /** The members are founding an empty group. The parent knows nothing of it yet. */
+  public record Bootstrapping(int parent, int at) implements Birth {}
+
+  /** The parent has been told to hand the slots over, so only it can say how this ends. */
+  public record Receiving(int parent, int at) implements Birth {}
+
+  public ReplicaGroup {
+    members = List.copyOf(members);
+  }
+
+  /** The child of a split that is under way. */
+  public static ReplicaGroup unborn(int id, List<Integer> members, Birth stage) {
+    return new ReplicaGroup(
+        id,
+        ShardMap.FOUNDING,
+        Optional.empty(),
+        members,
+        ShardMap.FOUNDING,
+        false,
+        Optional.of(stage));
+  }
+
+  /** The name of a group's machines on each of its nodes. */
+  public static String nameOf(int id) {
+    return id == DIRECTORY ? "directory" : Integer.toString(id);
+  }
+
+  public static int idOf(String name) {
+    return name.equals(nameOf(DIRECTORY)) ? DIRECTORY : Integer.parseInt(name);
+  }
+
+  /** The nodes that must run a replica. No other may be needed. */
+  public List<Integer> hosts() {
+    return task.orElse(null) instanceof Moving moving
+        ? Stream.concat(members.stream(), moving.guests().stream()).toList()
+        : members;
+  }
+
+  /** The members that it will have, if all goes well. */
+  public List<Integer> destination() {
+    return task.orElse(null) instanceof Moving moving ? moving.to() : members;
+  }
+
+  /** The nodes that its move is bringing in. */
+  public List<Integer> newcomers() {
+    return destination().stream().filter(node -> !members.contains(node)).toList();
+  }
+
+  public ShardMap.Owner owner() {
+    return new ShardMap.Owner(id, hosts(), epoch);
+  }
+
+  /** With a move to these nodes, in place of any that is under way. */
+  public ReplicaGroup aimedAt(List<Integer> to) {
+    List<Integer> guests =
+        Stream.concat(hosts().stream(), to.stream())
+            .filter(node -> !members.contains(node))
+            .distinct()
+            .toList();
+    return new ReplicaGroup(
+        id, epoch, share, members, membersEpoch, pinned, Optional.of(new Moving(to, guests)));
+  }
+
+  /** With these members, and no task. */
+  public ReplicaGroup settledOn(List<Integer> nodes, boolean pin) {
+    return new ReplicaGroup(id, epoch, share, nodes, membersEpoch, pin, Optional.empty());
+  }
+
+  /** With its move ended, once its log has committed the new members. */
+  public ReplicaGroup moved(boolean pin) {
+    return new ReplicaGroup(id, epoch, share, destination(), epoch, pin, Optional.empty());
+  }
+
+  /** With these slots. That ends a child's birth, but not a parent's move. */
+  public ReplicaGroup owning(OwnedSlots slots) {
+    return new ReplicaGroup(
+        id,
+        epoch,
+        Optional.of(slots),
+        members,
+        membersEpoch,
+        pinned,
+        task.filter(it -> it instanceof Moving));
+  }
+
+  public ReplicaGroup inEpoch(long stamp) {
+    return new ReplicaGroup(id, stamp, share, members, membersEpoch, pinned, task);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.piecewise.store.contracts.placement;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+
+/**
+ * One replica of a group, as its node's host sees it. The host creates a tenant under the group's
+ * name, and the tenant creates the replica's log, its table and the table's client, which find
+ * whatever their disks hold.
+ */
+public final class ReplicaLifecycle {
+  public static final Interface<Notice> TENANT = Interface.of("tenant", Notice.class);
+  public static final Interface<ToNodeAgent> LANDLORD = Interface.of("landlord", ToNodeAgent.class);
+
+  private ReplicaLifecycle() {}
+
+  /** To a tenant. */
+  public sealed interface Notice {}
+
+  /** The group is new, and these are its founders. A replica that knows better ignores this. */
+  public record Bootstrap(List<Integer> members) implements Notice {
+    public Bootstrap {
+      members = List.copyOf(members);
+    }
+  }
+
+  /**
+   * A topology that is no older than the node's start lists this replica. Sent again whenever its
+   * contents change.
+   *
+   * @param membersEpoch see {@link ReplicaGroup#membersEpoch}
+   * @param hosts the nodes that the group may count on
+   */
+  public record ListedInTopology(long membersEpoch, List<Integer> hosts) implements Notice {
+    public ListedInTopology {
+      hosts = List.copyOf(hosts);
+    }
+  }
+
+  /** Where the shards are now. */
+  public record ShardMapUpdate(ShardMap map) implements Notice {}
+
+  /**
+   * The group does not need this replica. Nothing more is sent until it has {@link Left}.
+   *
+   * @param abandoned it is of a history that the cluster has given up
+   */
+  public record Leave(boolean abandoned) implements Notice {}
+
+  /** From a tenant. */
+  public sealed interface ToNodeAgent {}
+
+  /** The group's leader has found that this replica is of an abandoned history. */
+  public record HistoryDiverged(int group) implements ToNodeAgent {}
+
+  /** The replica waits for the shards that it cites to corroborate these. */
+  public record DependenciesUnverified(int group, List<LogDependency> cited)
+      implements ToNodeAgent {
+    public DependenciesUnverified {
+      cited = List.copyOf(cited);
+    }
+  }
+
+  /** The replica waits to hear whether another shard depends on more than its log has. */
+  public record RollbackCheckNeeded(LogExtent reach) implements ToNodeAgent {}
+
+  /** The replica is durably erased and its machines have stopped, so they may be made anew. */
+  public record Left(int group) implements ToNodeAgent {}
+}

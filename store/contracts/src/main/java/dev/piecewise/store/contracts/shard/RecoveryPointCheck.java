@@ -1,0 +1,67 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
+
+/**
+ * How a shard's leader finds out that a {@link LogDependency} is of the history which the cited
+ * shard has now. A message may be held up for any time, and that shard's disks may have gone back
+ * since.
+ */
+public final class RecoveryPointCheck {
+  public static final Interface<Message> SHARD = Interface.of("vouching", Message.class);
+
+  /** One on each node. It puts the questions for that node's leaders. */
+  public static final Interface<ToFetcher> NOTARY = Interface.of("notary", ToFetcher.class);
+
+  private RecoveryPointCheck() {}
+
+  /** The address of a shard's replica on a node. */
+  public static Ref<Message> at(int node, int shard) {
+    return SHARD.at(node, Integer.toString(shard));
+  }
+
+  /** To a shard, from a notary or from its host. */
+  public sealed interface Message {}
+
+  /** From a shard to a notary. */
+  public sealed interface ToFetcher {}
+
+  /** Tells a request from all others of its asker. */
+  public record RequestId(long incarnation, long reign, long number) {}
+
+  /** Asks for the origins of these shards. Answered by {@link Verified}, if they all answer. */
+  public record Request(RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker)
+      implements ToFetcher {
+    public Request {
+      shards = List.copyOf(shards);
+    }
+  }
+
+  /** Each shard had a majority under its origin at some moment after the request was made. */
+  public record Verified(RequestId name, List<LogDependency> origins) implements Message {
+    public Verified {
+      origins = List.copyOf(origins);
+    }
+  }
+
+  /** Asks a leader for the origin of its log. The numbers are the notary's. */
+  public record Question(long incarnation, long number, Ref<ToFetcher> notary) implements Message {}
+
+  /** From a leader that still led after it was asked. */
+  public record Answer(long incarnation, long number, LogDependency origin) implements ToFetcher {}
+
+  /**
+   * From the host: these logs are about to go on from disks alone, so earlier answers about them no
+   * longer count. The replica then passes the canvass on to its log.
+   */
+  public record Invalidate(List<LogExtent> ends, int node, long round) implements Message {
+    public Invalidate {
+      ends = List.copyOf(ends);
+    }
+  }
+}

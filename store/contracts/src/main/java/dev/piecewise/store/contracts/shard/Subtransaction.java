@@ -1,0 +1,66 @@
+package dev.piecewise.store.contracts.shard;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.Slots;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One shard's share of a transaction. The claim, if there is one, is judged first. */
+public record Subtransaction(Optional<IdClaim> claim, List<Op> ops) {
+  public Subtransaction {
+    ops = List.copyOf(ops);
+    Require.that(claim.isPresent() || !ops.isEmpty(), "a part has something to do");
+  }
+
+  /**
+   * Puts an outcome on record for an id that has none, if the attempt commits. Ids are apart from
+   * keys, but placed as keys are. A decline is recorded by a claim with no operations.
+   *
+   * @param renews whether it repeats an outcome that was on record, under a later deadline. Such a
+   *     claim is the whole of its attempt
+   */
+  public record IdClaim(Bytes id, RecordedOutcome outcome, boolean renews) {
+    public IdClaim(Bytes id, RecordedOutcome outcome) {
+      this(id, outcome, false);
+    }
+
+    /** Whether it may take the place of what is on record. A deadline only ever moves on. */
+    public boolean replaces(RecordedOutcome known) {
+      long untilMillis = outcome.untilMillis();
+      return renews && !known.covers(untilMillis) && known.until(untilMillis).equals(outcome);
+    }
+  }
+
+  public static Subtransaction of(Op... ops) {
+    return new Subtransaction(Optional.empty(), List.of(ops));
+  }
+
+  /** The slot that names this part. Only the slot's owner may vote on the part. */
+  public int slot() {
+    return Slots.of(claim.isPresent() ? claim.get().id() : ops.getFirst().key());
+  }
+
+  public boolean mayWrite() {
+    return claim.isPresent() || ops.stream().anyMatch(OpEvaluator::mayWrite);
+  }
+
+  /** The slots of the claim and of every operation. A split may come to run between them. */
+  public IntStream slots() {
+    return IntStream.concat(
+        claim.stream().mapToInt(it -> Slots.of(it.id())),
+        ops.stream().mapToInt(op -> Slots.of(op.key())));
+  }
+
+  /** What this part does in some slots, if anything. */
+  public Optional<Subtransaction> within(SlotRange slotRange) {
+    Optional<IdClaim> ownClaim = claim.filter(it -> slotRange.contains(Slots.of(it.id())));
+    List<Op> ownOps = ops.stream().filter(op -> slotRange.contains(Slots.of(op.key()))).toList();
+    return ownClaim.isEmpty() && ownOps.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Subtransaction(ownClaim, ownOps));
+  }
+}

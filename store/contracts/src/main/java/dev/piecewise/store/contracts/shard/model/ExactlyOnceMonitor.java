@@ -1,0 +1,33 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Of the attempts that claim an id with a deadline, at most one commits, however late the others
+ * come and whatever has been forgotten.
+ */
+public final class ExactlyOnceMonitor implements Monitor {
+  private final CommitObserver commitObserver = new CommitObserver();
+
+  @Override
+  public void observe(Event event) {
+    commitObserver.observe(event);
+    if (event instanceof Event.Sent) {
+      List<Bytes> ids =
+          commitObserver.parts().stream()
+              .flatMap(subtransaction -> subtransaction.claim().stream())
+              .filter(idClaim -> !idClaim.renews())
+              .filter(idClaim -> idClaim.outcome().untilMillis() != RecordedOutcome.NO_DEADLINE)
+              .map(Subtransaction.IdClaim::id)
+              .toList();
+      Require.that(Set.copyOf(ids).size() == ids.size(), "an id takes effect at most once");
+    }
+  }
+}

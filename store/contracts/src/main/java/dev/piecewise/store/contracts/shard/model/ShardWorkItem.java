@@ -1,0 +1,85 @@
+package dev.piecewise.store.contracts.shard.model;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
+import java.util.List;
+
+/** Something that {@link AnyCoordinator} may ask of the shards. */
+public sealed interface ShardWorkItem
+    permits ShardWorkItem.Transact,
+        ShardWorkItem.Dated,
+        ShardWorkItem.Read,
+        ShardWorkItem.Expire,
+        ShardWorkItem.Scan,
+        ShardWorkItem.Count,
+        RandomWorkItem {
+  /** One request, and a slot of the shard that it is for. */
+  record Routed(int slot, Shard.Request request) {}
+
+  List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client);
+
+  /** The stamp of its attempt. */
+  default long stamp() {
+    return 0;
+  }
+
+  /** An attempt with one part for each of its shards. */
+  record Transact(long stamp, long age, List<Subtransaction> parts) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();
+      return parts.stream()
+          .map(
+              subtransaction ->
+                  new Shard.Prepare(
+                      attemptId, new TransactionAge(age, 0), slots, subtransaction, client))
+          .map(prepare -> new Routed(prepare.part().slot(), prepare))
+          .toList();
+    }
+  }
+
+  /** An attempt on one shard, which claims an id in this generation only. */
+  record Dated(long stamp, long generation, Subtransaction part) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      var prepare =
+          new Shard.Prepare(
+              attemptId, new TransactionAge(0, 0), List.of(part.slot()), part, client);
+      return List.of(new Routed(part.slot(), new Shard.PrepareInGeneration(prepare, generation)));
+    }
+  }
+
+  record Read(Subtransaction part) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      return List.of(new Routed(part.slot(), new Shard.Read(attemptId, part, client)));
+    }
+  }
+
+  record Expire(Subtransaction claim) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      var expire = new Shard.Expire(new Shard.Read(attemptId, claim, client));
+      return List.of(new Routed(claim.slot(), expire));
+    }
+  }
+
+  record Scan(long cursor, int limit) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      var scan = new Shard.Scan(attemptId, cursor, limit, client);
+      return List.of(new Routed(ScanCursors.slotOf(cursor), scan));
+    }
+  }
+
+  record Count(int slot) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      return List.of(new Routed(slot, new Shard.Count(attemptId, slot, client)));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.piecewise.store.contracts.store.model;
+
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Once any reply gives an id's outcome, every later one gives the same, through any coordinator.
+ * Where ids can be forgotten, that is promised only of transactions with a deadline, and those may
+ * be answered {@code Expired} instead.
+ */
+final class StableOutcomeMonitor implements Monitor {
+  private record Caller(Ref<?> client, long tag) {}
+
+  /** A request, and whether its id's outcome had been told before it came. */
+  private record Asked(Bytes id, boolean afterOutcome) {}
+
+  private final boolean forgets;
+  private final Map<Caller, Asked> open = new HashMap<>();
+  private final Map<Bytes, CommandResult> outcomes = new HashMap<>();
+
+  StableOutcomeMonitor(boolean forgets) {
+    this.forgets = forgets;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Delivered(_, Store.Request request)) {
+      var caller = new Caller(request.client(), request.tag());
+      promisedId(request.command())
+          .ifPresent(id -> open.put(caller, new Asked(id, outcomes.containsKey(id))));
+    } else if (event instanceof Event.Sent(Ref<?> client, Store.Reply reply, _)) {
+      Asked asked = open.remove(new Caller(client, reply.tag()));
+      if (asked != null) {
+        judge(asked, reply.answer());
+      }
+    } else if (event instanceof Event.Crashed crashed) {
+      open.keySet().removeIf(caller -> caller.client().node() == crashed.node());
+    }
+  }
+
+  private Optional<Bytes> promisedId(Command command) {
+    return switch (command) {
+      case Command.RunOnce once
+          when !forgets || once.untilMillis() != Command.RunOnce.NO_DEADLINE ->
+          Optional.of(once.id());
+      case Command.Status status when !forgets -> Optional.of(status.id());
+      default -> Optional.empty();
+    };
+  }
+
+  private void judge(Asked asked, CommandResult commandResult) {
+    if (commandResult instanceof CommandResult.Committed
+        || commandResult instanceof CommandResult.Declined) {
+      CommandResult first = outcomes.putIfAbsent(asked.id(), commandResult);
+      Require.that(first == null || first.equals(commandResult), "an id has one outcome");
+    } else if (commandResult instanceof CommandResult.Unknown
+        || commandResult instanceof CommandResult.Expired) {
+      Require.that(forgets || !asked.afterOutcome(), "an outcome stays on record");
+    }
+  }
+}

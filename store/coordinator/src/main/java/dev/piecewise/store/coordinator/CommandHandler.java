@@ -1,0 +1,50 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
+import java.util.Optional;
+
+/** What a command means, as questions to the shards. It knows nothing of delays or conflicts. */
+interface CommandHandler {
+  static CommandHandler of(Command command, CoordinatorSettings coordinatorSettings) {
+    return switch (command) {
+      case Command.Run run -> new PlainTransaction(run.ops());
+      case Command.RunOnce once -> new IdempotentTransaction(once, coordinatorSettings.retention());
+      case Command.Status status -> new IdempotentTransaction.Status(status.id());
+      case Command.Scan scan -> new KeyspaceHandlers.Scan(scan, coordinatorSettings.pageKeys());
+      case Command.CountKeys _ -> new KeyspaceHandlers.Count();
+      case Command.Flush _ -> new KeyspaceHandlers.Flush(coordinatorSettings.pageKeys());
+    };
+  }
+
+  /** The next question. It is asked again if its round comes to nothing. */
+  RoundRequest ask(Context context);
+
+  /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
+  Optional<CommandResult> learn(Shard.Reply reply);
+
+  /** Whether there is a limit to how long it may wait. */
+  default boolean mayGoStale() {
+    return false;
+  }
+
+  /** Whether it has waited for too long to begin another round. */
+  default boolean isStale(Context context) {
+    return false;
+  }
+
+  /** Advice: a copy of this request may be under way elsewhere. */
+  default void expectTwin() {}
+
+  /** Whether the last question only looked for a twin, so that its answer is no progress. */
+  default boolean isWary() {
+    return false;
+  }
+
+  /** Whether a finished round changed something, so that {@code TryAgain} would be a lie. */
+  default boolean hasWritten() {
+    return false;
+  }
+}

@@ -1,0 +1,451 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The open requests, and when each is started, resent, retried or given up. A job begins a new
+ * round only when its last one has ended or cannot write, so it takes effect at most once.
+ */
+final class RequestScheduler {
+  /** For so many times the wait before a resend, a node that answers at all is not chased. */
+  private static final int TRUSTING_PERIODS = 4;
+
+  /** Small reads do not pay for the memory that large ones have taken. */
+  private static final int LIGHT_RESULT_BYTES = 4 << 10;
+
+  /** A read that has seen so many ticks is waiting for its key. */
+  private static final int SLOW_READ_TICKS = 2;
+
+  private final CoordinatorSettings coordinatorSettings;
+  private final RoutingTable routingTable;
+  private final AttemptIdGenerator attemptIdGenerator;
+  private final AdmissionControl admission;
+
+  /** By the number of the round's attempt. */
+  private final Map<Long, RunningRequest> running = new LinkedHashMap<>();
+
+  private final List<RunningRequest> parked = new ArrayList<>();
+
+  private int parkedWeight;
+  private long resultBytes;
+
+  RequestScheduler(
+      RoutingTable routingTable,
+      AttemptIdGenerator attemptIdGenerator,
+      AdmissionControl admission,
+      CoordinatorSettings coordinatorSettings) {
+    this.admission = admission;
+    this.attemptIdGenerator = attemptIdGenerator;
+    this.routingTable = routingTable;
+    this.coordinatorSettings = coordinatorSettings;
+  }
+
+  int size() {
+    return running.size() + parked.size();
+  }
+
+  long resultBytes() {
+    return resultBytes;
+  }
+
+  boolean isAtRest() {
+    return size() == 0 && parkedWeight == 0 && resultBytes == 0;
+  }
+
+  void admit(OpenRequest open, Context context) {
+    CommandHandler commandHandler = CommandHandler.of(open.request.command(), coordinatorSettings);
+    if (admission.clientsResend()) {
+      context.mark("admitted while clients resend");
+      commandHandler.expectTwin();
+    }
+    start(new RunningRequest(open, commandHandler, attemptIdGenerator.age(context)), context);
+  }
+
+  private void start(RunningRequest runningRequest, Context context) {
+    if (runningRequest.ticks >= coordinatorSettings.patienceTicks()) {
+      giveUp(runningRequest, false, context);
+      return;
+    }
+    RoundRequest roundRequest = runningRequest.commandHandler.ask(context);
+    AttemptId attemptId = attemptIdGenerator.next(context);
+    if (runningRequest.commandHandler.isStale(context)) {
+      context.mark("refused: waited for too long");
+      giveUp(runningRequest, false, context);
+      return;
+    }
+    ShardRound shardRound =
+        ShardRound.of(
+            roundRequest,
+            attemptId,
+            runningRequest.transactionAge,
+            routingTable.map(),
+            context.self(Shard.CLIENT));
+    List<ShardRound.Call> calls = shardRound.unanswered();
+    for (ShardRound.Call call : calls) {
+      LeaderLocator leaderLocator = routingTable.of(call.slot());
+      boolean hopeless = routingTable.isCutOff() && !runningRequest.open.request.patient();
+      if (hopeless) {
+        // If this shard can be reached after all, its answer ends the refusals.
+        routingTable.noteSilence(call.slot(), context);
+      }
+      if (hopeless
+          || leaderLocator.isDown()
+          || (!leaderLocator.isOpen()
+              && parkedWeight >= coordinatorSettings.admission().admittedWeight())) {
+        context.mark("refused: shard is down");
+        giveUp(runningRequest, false, context);
+        return;
+      }
+      if (!leaderLocator.isOpen()) {
+        standAsideIfAway(runningRequest, call.slot());
+        park(runningRequest, call.slot());
+        return;
+      }
+    }
+    if (shardRound.mayWrite() && !runningRequest.stampChecked && attemptIdGenerator.mayBeStale()) {
+      context.mark("checked its stamp");
+      shardRound =
+          ShardRound.stampCheck(attemptId, calls.getFirst().slot(), context.self(Shard.CLIENT));
+      calls = shardRound.unanswered();
+    }
+    attemptIdGenerator.used(attemptId);
+    runningRequest.shardRound = shardRound;
+    runningRequest.askedAtMillis = admission.nowMillis(context);
+    runningRequest.roundTicks = 0;
+    running.put(attemptId.number(), runningRequest);
+    send(runningRequest, calls, context);
+  }
+
+  void note(AttemptId attemptId, LogDependency place) {
+    RunningRequest runningRequest = running.get(attemptId.number());
+    if (runningRequest != null && runningRequest.shardRound.attempt().equals(attemptId)) {
+      runningRequest.shardRound.note(place);
+    }
+  }
+
+  void hear(AttemptId attemptId, Shard.Reply reply, Context context) {
+    RunningRequest runningRequest = running.get(attemptId.number());
+    if (runningRequest == null || !runningRequest.shardRound.attempt().equals(attemptId)) {
+      return;
+    }
+    routingTable.heard();
+    Optional<Shard.Reply> whole = runningRequest.shardRound.hear(reply, routingTable, context);
+    if (reply instanceof Shard.Voted voted) {
+      tellAdmission(runningRequest, voted, context);
+      // A read is answered whatever its stamp.
+      if (runningRequest.shardRound instanceof CommitRound
+          || runningRequest.shardRound.isStampCheck()) {
+        attemptIdGenerator.voted();
+      }
+    }
+    if (whole.isPresent()) {
+      conclude(runningRequest, whole.get(), context);
+    } else {
+      weighResults(runningRequest, context);
+    }
+  }
+
+  /**
+   * After a refusal, or a look for a twin that finds none, the shard's real work is still to come.
+   */
+  private void tellAdmission(RunningRequest runningRequest, Shard.Voted voted, Context context) {
+    if (voted.vote() instanceof Vote.Known
+        && runningRequest.open.request.command() instanceof Command.RunOnce) {
+      admission.metResend();
+    }
+    if (voted.vote() instanceof Vote.Known
+        || (!(voted.vote() instanceof Vote.Refused) && !runningRequest.commandHandler.isWary())) {
+      admission.voted(
+          runningRequest.open,
+          voted.slot(),
+          runningRequest.askedAtMillis,
+          runningRequest.shardRound instanceof CommitRound,
+          context);
+    }
+  }
+
+  /** Each shard bounds what it reads for a round, but there are many shards and many rounds. */
+  private void weighResults(RunningRequest runningRequest, Context context) {
+    long more = runningRequest.shardRound.resultBytes() - runningRequest.resultBytes;
+    runningRequest.resultBytes += more;
+    resultBytes += more;
+    if (more > LIGHT_RESULT_BYTES
+        && (resultBytes > coordinatorSettings.admission().resultBytes()
+            || !context.tryToReserve(Coordinator.RESULT_MEMORY, more))) {
+      context.mark("dropped a round that read too much");
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
+    }
+  }
+
+  private void conclude(RunningRequest runningRequest, Shard.Reply reply, Context context) {
+    ShardRound shardRound = endRound(runningRequest, context);
+    boolean mayHaveWritten = shardRound.mayWrite();
+    if (reply instanceof Shard.Forgotten && mayHaveWritten) {
+      context.mark("attempt forgotten");
+      giveUp(runningRequest, true, context);
+    } else if (reply instanceof Shard.Forgotten) {
+      retry(runningRequest, context);
+    } else if (shardRound.isStampCheck()) {
+      runningRequest.stampChecked = true;
+      start(runningRequest, context);
+    } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal)) {
+      switch (refusal) {
+        case CONFLICT -> retry(runningRequest, context);
+        case BUSY -> giveUp(runningRequest, false, context);
+      }
+    } else {
+      runningRequest.ticks = runningRequest.commandHandler.isWary() ? runningRequest.ticks : 0;
+      runningRequest
+          .commandHandler
+          .learn(reply)
+          .ifPresentOrElse(
+              commandResult -> answer(runningRequest, commandResult, context),
+              () -> start(runningRequest, context));
+    }
+  }
+
+  private void retry(RunningRequest runningRequest, Context context) {
+    context.mark("retried");
+    runningRequest.commandHandler.expectTwin();
+    if (runningRequest.conflicts < coordinatorSettings.eagerRetries()) {
+      runningRequest.conflicts++;
+      start(runningRequest, context);
+    } else {
+      park(runningRequest, RunningRequest.NO_SLOT);
+    }
+  }
+
+  void tick(Context context) {
+    parked.forEach(runningRequest -> runningRequest.ticks++);
+    List.copyOf(running.values()).forEach(runningRequest -> tick(runningRequest, context));
+    startParked(context);
+  }
+
+  private void tick(RunningRequest runningRequest, Context context) {
+    runningRequest.ticks++;
+    runningRequest.roundTicks++;
+    if (runningRequest.roundTicks >= SLOW_READ_TICKS) {
+      admission.releaseIfRead(runningRequest.open);
+    }
+    if (!runningRequest.answered
+        && admission.isPastDeadline(runningRequest.open, runningRequest.ticks)) {
+      answerEarly(runningRequest, context);
+    }
+
+    int overdueTicks = runningRequest.ticks - coordinatorSettings.patienceTicks();
+    if (overdueTicks
+        >= (runningRequest.shardRound.mayWrite() ? coordinatorSettings.withdrawTicks() : 0)) {
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
+    } else if (overdueTicks == 0) {
+      withdraw(runningRequest, context);
+    } else if (runningRequest.roundTicks
+        >= coordinatorSettings.quietTicks() + 2 * admission.delayTicks()) {
+      // When every answer is slow, silence says less, and asking again would only add to the work.
+      chase(runningRequest, context);
+    }
+  }
+
+  /** Only for requests that are safe to send again, whatever becomes of this one. */
+  private void answerEarly(RunningRequest runningRequest, Context context) {
+    boolean hasId = runningRequest.open.request.command() instanceof Command.RunOnce;
+    if (hasId || runningRequest.open.isReadOfOneKey()) {
+      context.mark("answered a shed client early");
+      reply(
+          runningRequest,
+          hasId ? new CommandResult.InDoubt() : new CommandResult.TryAgain(),
+          context);
+    }
+  }
+
+  private void chase(RunningRequest runningRequest, Context context) {
+    if (runningRequest.commandHandler.isWary()) {
+      // It waits for its twin, which has places of its own.
+      admission.release(runningRequest.open);
+    } else if (runningRequest.roundTicks
+        >= coordinatorSettings.resendTicks() + 2 * admission.delayTicks()) {
+      admission.overdue(runningRequest.open);
+    }
+    List<ShardRound.Call> calls = callsToRepeat(runningRequest, context);
+    int periods = runningRequest.roundTicks / coordinatorSettings.resendTicks();
+    boolean due =
+        runningRequest.roundTicks % coordinatorSettings.resendTicks() == 0
+            && Integer.bitCount(periods) == 1;
+    for (ShardRound.Call call : calls) {
+      LeaderLocator leaderLocator = routingTable.of(call.slot());
+      if (routingTable.responsive.include(leaderLocator.leaderNode())
+          && periods < TRUSTING_PERIODS) {
+        continue;
+      }
+      routingTable.noteSilence(call.slot(), context);
+      standAsideIfAway(runningRequest, call.slot());
+      // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
+      if (due && !leaderLocator.isSoughtFor(coordinatorSettings.quietTicks())) {
+        context.mark("resent");
+        send(runningRequest, call, context);
+      }
+    }
+  }
+
+  /** What has waited for too long to begin must not reach a shard through a resend either. */
+  private static List<ShardRound.Call> callsToRepeat(
+      RunningRequest runningRequest, Context context) {
+    if (runningRequest.shardRound.mayWrite() && runningRequest.commandHandler.isStale(context)) {
+      runningRequest.shardRound.withdraw(context);
+    }
+    return runningRequest.shardRound.unanswered();
+  }
+
+  /** What waits for a shard without a leader must not keep out the work for the others. */
+  private void standAsideIfAway(RunningRequest runningRequest, int slot) {
+    if (routingTable
+        .of(slot)
+        .isSoughtFor(coordinatorSettings.quietTicks() + 2 * admission.delayTicks())) {
+      admission.release(runningRequest.open);
+    }
+  }
+
+  /** A shard has a new leader, which has heard nothing of what the last one was asked. */
+  void resendTo(int shard, Context context) {
+    for (RunningRequest runningRequest : running.values()) {
+      for (ShardRound.Call call : callsToRepeat(runningRequest, context)) {
+        LeaderLocator leaderLocator = routingTable.of(call.slot());
+        if (leaderLocator.shard() == shard) {
+          runningRequest.askedAtMillis = admission.nowMillis(context);
+          send(runningRequest, call, context);
+        }
+      }
+    }
+    startParked(context);
+  }
+
+  /**
+   * Follows the slots that have a new owner. A ballot goes on there, since its vote may be cast
+   * already; the owner refuses a part that no longer fits. A query is simply cut anew.
+   */
+  void reroute(ShardMap former, Context context) {
+    for (RunningRequest runningRequest : List.copyOf(running.values())) {
+      List<ShardRound.Call> calls = callsToRepeat(runningRequest, context);
+      if (runningRequest.shardRound instanceof CommitRound) {
+        send(
+            runningRequest,
+            calls.stream().filter(it -> changedHands(it.slot(), former)).toList(),
+            context);
+      } else if (wasSplit(calls.getFirst().slot(), former)) {
+        endRound(runningRequest, context);
+        start(runningRequest, context);
+      }
+    }
+  }
+
+  private boolean changedHands(int slot, ShardMap former) {
+    return former.ownerOf(slot).shard() != routingTable.map().ownerOf(slot).shard();
+  }
+
+  /** Whether the shard that had this slot has lost any. */
+  private boolean wasSplit(int slot, ShardMap former) {
+    int shard = former.ownerOf(slot).shard();
+    return !routingTable.map().slotsOf(shard).equals(former.slotsOf(shard));
+  }
+
+  private void withdraw(RunningRequest runningRequest, Context context) {
+    runningRequest.shardRound.withdraw(context);
+    runningRequest.roundTicks = 0;
+    send(runningRequest, runningRequest.shardRound.unanswered(), context);
+  }
+
+  private void park(RunningRequest runningRequest, int awaitedSlot) {
+    runningRequest.awaitedSlot = awaitedSlot;
+    parked.add(runningRequest);
+    parkedWeight += runningRequest.open.weight;
+  }
+
+  private void startParked(Context context) {
+    List<RunningRequest> waiting = List.copyOf(parked);
+    parked.clear();
+    for (RunningRequest runningRequest : waiting) {
+      if (runningRequest.ticks >= coordinatorSettings.patienceTicks()
+          || hasWaited(runningRequest)) {
+        runningRequest.awaitedSlot = RunningRequest.NO_SLOT;
+        parkedWeight -= runningRequest.open.weight;
+        start(runningRequest, context);
+      } else {
+        standAsideIfAway(runningRequest, runningRequest.awaitedSlot);
+        parked.add(runningRequest);
+      }
+    }
+  }
+
+  private boolean hasWaited(RunningRequest runningRequest) {
+    if (runningRequest.awaitedSlot == RunningRequest.NO_SLOT) {
+      return true;
+    }
+    LeaderLocator leaderLocator = routingTable.of(runningRequest.awaitedSlot);
+    return leaderLocator.isOpen() || leaderLocator.isDown();
+  }
+
+  private ShardRound endRound(RunningRequest runningRequest, Context context) {
+    ShardRound shardRound = runningRequest.shardRound;
+    running.remove(shardRound.attempt().number());
+    shardRound.drop(routingTable, context);
+    runningRequest.shardRound = null;
+    resultBytes -= runningRequest.resultBytes;
+    runningRequest.resultBytes = 0;
+    return shardRound;
+  }
+
+  private void send(RunningRequest runningRequest, List<ShardRound.Call> calls, Context context) {
+    for (ShardRound.Call call : calls) {
+      send(runningRequest, call, context);
+    }
+  }
+
+  /** A claim that is not stale now may be by the time that it arrives, so the shard must judge. */
+  private void send(RunningRequest runningRequest, ShardRound.Call call, Context context) {
+    LeaderLocator leaderLocator = routingTable.of(call.slot());
+    if (runningRequest.commandHandler.mayGoStale()
+        && call.request() instanceof Shard.Prepare prepare
+        && prepare.part().claim().isPresent()) {
+      leaderLocator.send(leaderLocator.date(prepare), context);
+    } else {
+      leaderLocator.send(call.request(), context);
+    }
+  }
+
+  private void giveUp(RunningRequest runningRequest, boolean roundMayWrite, Context context) {
+    boolean inDoubt = roundMayWrite || runningRequest.commandHandler.hasWritten();
+    context.mark(inDoubt ? "gave up in doubt" : "gave up cleanly");
+    answer(
+        runningRequest,
+        inDoubt ? new CommandResult.InDoubt() : new CommandResult.TryAgain(),
+        context);
+  }
+
+  private void answer(RunningRequest runningRequest, CommandResult commandResult, Context context) {
+    context.mark("coordinated");
+    admission.finish(runningRequest.open);
+    if (!runningRequest.answered) {
+      reply(runningRequest, commandResult, context);
+    }
+  }
+
+  private static void reply(
+      RunningRequest runningRequest, CommandResult commandResult, Context context) {
+    runningRequest.answered = true;
+    context.send(
+        runningRequest.open.request.client(),
+        new Store.Reply(runningRequest.open.request.tag(), commandResult));
+  }
+}

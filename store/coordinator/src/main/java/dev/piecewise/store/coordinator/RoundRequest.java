@@ -1,0 +1,23 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Subtransaction.IdClaim;
+import java.util.List;
+import java.util.Optional;
+
+/** What one round asks of the shards, wherever their slots are by then. */
+sealed interface RoundRequest {
+  /** Does all of this or none. The reply is one vote, as if one shard held every key. */
+  record Commit(Optional<IdClaim> claim, List<Op> ops) implements RoundRequest {}
+
+  /** What the vote on a claim would be. */
+  record LookUp(IdClaim claim) implements RoundRequest {}
+
+  /** The same, after the claim's deadline has expired if the id's shard agrees that it is past. */
+  record Expire(IdClaim claim) implements RoundRequest {}
+
+  record Page(long cursor, int limit) implements RoundRequest {}
+
+  /** How many keys the owner of this slot has. */
+  record Count(int slot) implements RoundRequest {}
+}

@@ -1,0 +1,47 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.store.contracts.shard.TransactionAge;
+
+/** An open request. It is either in a round, or parked with nothing of it in flight. */
+final class RunningRequest {
+  static final int NO_SLOT = -1;
+
+  final OpenRequest open;
+  final CommandHandler commandHandler;
+
+  /** The same for every attempt, so that a job which keeps losing conflicts comes to win them. */
+  final TransactionAge transactionAge;
+
+  /** Null while parked. */
+  ShardRound shardRound;
+
+  /** Since the errand last learned something. */
+  int ticks;
+
+  /** Since the round began or was withdrawn. */
+  int roundTicks;
+
+  long askedAtMillis;
+  int conflicts;
+
+  /** Whether its client has had an answer. It may go on all the same, to free its keys soon. */
+  boolean answered;
+
+  /**
+   * Whether a shard has answered its {@link ShardRound#stampCheck}. It makes only one, however
+   * slow.
+   */
+  boolean stampChecked;
+
+  /** What the votes of its round have read so far. */
+  long resultBytes;
+
+  /** While parked: a slot whose route must be open first, or none if it waits for a tick. */
+  int awaitedSlot = NO_SLOT;
+
+  RunningRequest(OpenRequest open, CommandHandler commandHandler, TransactionAge transactionAge) {
+    this.open = open;
+    this.commandHandler = commandHandler;
+    this.transactionAge = transactionAge;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Scans and counts. They take no locks, but each waits for the attempts that were undecided when it
+ * came: those may have been acknowledged, and then their keys must show.
+ */
+final class KeyScans {
+  /** Surveys are rare and heavy, so they have a small bound of their own. */
+  private static final int MOST_AT_ONCE = 64;
+
+  /** A scan that meets more is not answered, since its page would not fit in memory. */
+  private static final int MOST_KEYS_OF_A_CURSOR = 4_096;
+
+  private final LeaderState leaderState;
+  private final PreparedTransactions preparedTransactions;
+  private final int pageRows;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** Null unless the table is being asked. */
+  private Page scanning;
+
+  private record Page(Shard.Scan scan, int rows) {}
+
+  private static final class Waiting {
+    final Shard.Request request;
+    final Deque<AttemptId> awaited;
+
+    Waiting(Shard.Request request, Deque<AttemptId> awaited) {
+      this.request = request;
+      this.awaited = awaited;
+    }
+  }
+
+  KeyScans(LeaderState leaderState, PreparedTransactions preparedTransactions, int pageRows) {
+    this.leaderState = leaderState;
+    this.preparedTransactions = preparedTransactions;
+    this.pageRows = pageRows;
+  }
+
+  /**
+   * Takes a scan or a count. One that finds no room is dropped, and its client asks again. To say
+   * {@link Shard.Overloaded} would stop the client's other work here, for as long as an attempt is
+   * in doubt.
+   */
+  void add(Shard.Request request) {
+    boolean room = waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE;
+    if (room && waiting.stream().noneMatch(earlier -> earlier.request.equals(request))) {
+      waiting.add(new Waiting(request, new ArrayDeque<>(preparedTransactions.undecided())));
+    }
+  }
+
+  /** Starts those that need wait no longer. None is ready before an earlier one. */
+  void advance(Context context) {
+    while (scanning == null && !waiting.isEmpty() && isReady(waiting.getFirst())) {
+      Shard.Request request = waiting.removeFirst().request;
+      if (request instanceof Shard.Scan scan) {
+        if (isStillOwned(scan)) {
+          ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);
+        }
+      } else if (request instanceof Shard.Count(AttemptId attemptId, int slot, var client)
+          && isStillOwned(slot, client)) {
+        var counted =
+            new Shard.Counted(
+                attemptId, leaderState.slotOwnership.slots(), leaderState.keyspace.keys());
+        leaderState.writePipeline.sendOnceConfirmed(client, counted);
+      }
+    }
+  }
+
+  /** The row after the page, if there is one, says where the next page begins. */
+  void scanned(List<Disk.Row> rows, Context context) {
+    Page page = scanning;
+    scanning = null;
+    Shard.Scan scan = page.scan();
+    if (!isStillOwned(scan)) {
+      return;
+    }
+    long next =
+        rows.size() > page.rows() ? Math.min(RowKeys.cursorIn(rows.getLast().key()), end()) : end();
+    if (next == scan.cursor()) {
+      // More keys share one cursor than fit a page, and a page cannot end among them.
+      if (2 * page.rows() <= MOST_KEYS_OF_A_CURSOR) {
+        ask(new Page(scan, 2 * page.rows()), context);
+      } else {
+        context.mark("refused a crowded cursor");
+      }
+      return;
+    }
+    var keys = new ArrayList<Bytes>();
+    for (Disk.Row row : rows) {
+      if (((ShardRow.Data) row.value()).cell().isPresent() && RowKeys.cursorIn(row.key()) < next) {
+        keys.add(keyIn(row));
+      }
+    }
+    leaderState.writePipeline.sendOnceConfirmed(
+        scan.client(), new Shard.Keys(scan.attempt(), keys, next));
+  }
+
+  private boolean isReady(Waiting survey) {
+    while (!survey.awaited.isEmpty()
+        && !preparedTransactions.undecided().contains(survey.awaited.peek())) {
+      survey.awaited.removeFirst();
+    }
+    return survey.awaited.isEmpty();
+  }
+
+  /** The table shows only committed writes, so it is asked once they all are. */
+  private void ask(Page page, Context context) {
+    scanning = page;
+    Bytes from = RowKeys.dataFrom(page.scan().cursor());
+    Bytes to = RowKeys.dataFrom(end());
+    leaderState.writePipeline.sendOnceDurable(
+        context.self(Table.REPLICA),
+        new Table.Scan(leaderState.reign, ReadPurpose.SCAN.id(), from, to, page.rows() + 1));
+  }
+
+  private boolean isStillOwned(Shard.Scan scan) {
+    return isStillOwned(ScanCursors.slotOf(scan.cursor()), scan.client());
+  }
+
+  /** A split may have come while the survey waited. */
+  private boolean isStillOwned(int slot, Ref<Shard.Reply> client) {
+    leaderState.slotOwnership.reroute(slot, client);
+    return leaderState.slotOwnership.owns(slot);
+  }
+
+  private long end() {
+    return ScanCursors.startOf(leaderState.slotOwnership.slots().last() + 1);
+  }
+
+  private static Bytes keyIn(Disk.Row row) {
+    return RowKeys.keyIn(row.key());
+  }
+}

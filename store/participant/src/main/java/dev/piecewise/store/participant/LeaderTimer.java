@@ -1,0 +1,12 @@
+package dev.piecewise.store.participant;
+
+/** A leader's timers. All are cancelled when its reign ends. */
+enum LeaderTimer {
+  SEND_BATCHES,
+  PATROL,
+  FORGET_VOTES,
+  GROW_OLDER,
+  SWEEP,
+  COPY_PAGE,
+  RESEND_PARCEL
+}

@@ -1,0 +1,373 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
+final class PrepareHandler {
+  private final int shard;
+  private final RowCache rowCache;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final Keyspace keyspace;
+  private final LockManager lockManager;
+  private final DeferredVoteReplies deferredVoteReplies;
+  private final PreparedTransactions preparedTransactions;
+  private final VoteGarbageCollector voteGarbageCollector;
+  private final PartialVoteCollector partialVoteCollector;
+  private final ShardAdmission shardAdmission;
+  private final LargeValueLoader largeValueLoader;
+  private final int loggedResultBytes;
+  private final int patrolsBeforeRefusing;
+  private final SortedMap<AttemptId, PendingRequest> waiting = new TreeMap<>();
+
+  /** The attempts whose rows are being loaded, and whose answers are still wanted. */
+  private final Set<AttemptId> expected = new HashSet<>();
+
+  PrepareHandler(
+      LeaderState leaderState,
+      PreparedTransactions preparedTransactions,
+      VoteGarbageCollector voteGarbageCollector,
+      PartialVoteCollector partialVoteCollector,
+      ParticipantSettings participantSettings) {
+    shard = leaderState.shard;
+    rowCache = leaderState.rowCache;
+    writePipeline = leaderState.writePipeline;
+    slotOwnership = leaderState.slotOwnership;
+    keyspace = leaderState.keyspace;
+    lockManager = leaderState.lockManager;
+    deferredVoteReplies = leaderState.deferredVoteReplies;
+    shardAdmission = leaderState.shardAdmission;
+    largeValueLoader = leaderState.largeValueLoader;
+    this.preparedTransactions = preparedTransactions;
+    this.voteGarbageCollector = voteGarbageCollector;
+    this.partialVoteCollector = partialVoteCollector;
+    patrolsBeforeRefusing = participantSettings.patience().beforeRefusing();
+    loggedResultBytes = participantSettings.limits().loggedResultBytes();
+  }
+
+  int waiters() {
+    return waiting.size();
+  }
+
+  void expect(PendingRequest pendingRequest) {
+    expected.add(pendingRequest.attemptId);
+  }
+
+  /** Whether a ticket whose rows have come may still need a vote, and not just an answer. */
+  boolean mayNeedVote(PendingRequest pendingRequest) {
+    return expected.contains(pendingRequest.attemptId)
+        && (pendingRequest.isRead() || rowCache.vote(pendingRequest.attemptId).isEmpty());
+  }
+
+  /** Takes a ticket whose rows have come. One answer does for the copies that came meanwhile. */
+  void consider(PendingRequest pendingRequest, Context context) {
+    boolean wanted =
+        expected.remove(pendingRequest.attemptId) && !waiting.containsKey(pendingRequest.attemptId);
+    if (wanted && isStray(pendingRequest)) {
+      turnAway(pendingRequest, context);
+    } else if (!wanted || answeredFromRecord(pendingRequest, context)) {
+      shardAdmission.finish(pendingRequest);
+    } else if (hasAnotherPartHere(pendingRequest)) {
+      context.mark("refused an attempt from an undone split");
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+    } else if (lockManager.mayGo(pendingRequest, keyspace.judge().generation())) {
+      vote(pendingRequest, context);
+    } else if (lockManager.isClaimed(pendingRequest)) {
+      // A client's resend. It would hold keys elsewhere while it waited, in the way of its twin.
+      context.mark("refused a second claim");
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+    } else if (lockManager.enqueue(pendingRequest)) {
+      context.mark("waited for keys");
+      waiting.put(pendingRequest.attemptId, pendingRequest);
+      if (!pendingRequest.isGlance()) {
+        deferredVoteReplies.stir();
+      }
+    } else {
+      refuse(pendingRequest, Vote.Refused.BUSY, context);
+    }
+  }
+
+  /** Tells the vote on an attempt, after refusing it if there was none. */
+  void challenge(RowTask.Challenge challenge, Context context) {
+    AttemptId attemptId = challenge.attempt();
+    if (!slotOwnership.owns(challenge.slot())) {
+      slotOwnership.reroute(challenge.slot(), challenge.asker());
+      rowCache.leave(challenge);
+      return;
+    }
+    if (waiting.containsKey(attemptId) && !challenge.insists()) {
+      // It is slow, not stalled. Refusing it would only add its retry to the queue it is in.
+      rowCache.leave(challenge);
+      return;
+    }
+    if (waiting.containsKey(attemptId)) {
+      context.mark("refused a waiter on request");
+      refuse(stopWaiting(attemptId), Vote.Refused.CONFLICT, context);
+    } else if (rowCache.vote(attemptId).isEmpty() && !voteGarbageCollector.isSealed(attemptId)) {
+      context.mark("refused an attempt unseen");
+      cast(attemptId, Vote.Refused.CONFLICT);
+    }
+    boolean mustAppeal =
+        challenge.asker().face().equals(PeerShard.SHARD)
+            && challenge.slots().isEmpty()
+            && !voteGarbageCollector.isForgotten(attemptId)
+            && mayBeThinned(attemptId, List.of());
+    if (!mustAppeal) {
+      tell(attemptId, challenge.slot(), challenge.slots(), challenge.asker(), context);
+    }
+    rowCache.leave(challenge);
+  }
+
+  /** An attempt that is decided has no more use for a vote. */
+  void abandon(AttemptId attemptId) {
+    expected.remove(attemptId);
+    if (waiting.containsKey(attemptId)) {
+      shardAdmission.finish(stopWaiting(attemptId));
+    }
+  }
+
+  /** Sends away the waiters that need slots which the shard has just given up. */
+  void turnAwayStrays(Context context) {
+    for (PendingRequest pendingRequest : List.copyOf(waiting.values())) {
+      if (isStray(pendingRequest)) {
+        turnAway(stopWaiting(pendingRequest.attemptId), context);
+      }
+    }
+  }
+
+  boolean mayAdvance() {
+    return lockManager.isStirred() || deferredVoteReplies.isStirred();
+  }
+
+  /** Lets every waiter go whose turn has come. */
+  void advance(Context context) {
+    do {
+      lockManager.advance(
+          keyspace.judge().generation(),
+          pendingRequest -> grant(stopWaiting(pendingRequest.attemptId), context),
+          holder -> preparedTransactions.wound(holder, context));
+    } while (deferredVoteReplies.advance(context));
+  }
+
+  void patrol(Context context) {
+    for (PendingRequest pendingRequest : List.copyOf(waiting.values())) {
+      if (++pendingRequest.patrols >= patrolsBeforeRefusing) {
+        refuse(stopWaiting(pendingRequest.attemptId), Vote.Refused.BUSY, context);
+      }
+    }
+    for (PendingRequest pendingRequest : largeValueLoader.patrol()) {
+      if (!expected.remove(pendingRequest.attemptId)
+          || waiting.containsKey(pendingRequest.attemptId)) {
+        shardAdmission.finish(pendingRequest);
+      } else if (isStray(pendingRequest)) {
+        turnAway(pendingRequest, context);
+      } else {
+        context.mark("queued too long for large values");
+        refuse(pendingRequest, Vote.Refused.BUSY, context);
+      }
+    }
+  }
+
+  /** Only after a forced recovery has undone a split. One vote would then pass for both parts. */
+  private boolean hasAnotherPartHere(PendingRequest pendingRequest) {
+    for (int slot : pendingRequest.slots) {
+      if (slot != pendingRequest.subtransaction.slot() && slotOwnership.owns(slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isStray(PendingRequest pendingRequest) {
+    return pendingRequest.slotOutside(slotOwnership.slots()).isPresent();
+  }
+
+  /** A part that straddles a split fits no shard, so the one that owns its vote refuses it. */
+  private void turnAway(PendingRequest pendingRequest, Context context) {
+    context.mark("turned a request away");
+    slotOwnership.reroute(
+        pendingRequest.slotOutside(slotOwnership.slots()).orElseThrow(), pendingRequest.client);
+    if (!pendingRequest.isRead() && slotOwnership.owns(pendingRequest.subtransaction.slot())) {
+      context.mark("was asked across a split");
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+    } else {
+      shardAdmission.finish(pendingRequest);
+    }
+  }
+
+  private void grant(PendingRequest pendingRequest, Context context) {
+    // The seal may have passed it while it waited.
+    if (answeredFromRecord(pendingRequest, context)) {
+      shardAdmission.finish(pendingRequest);
+    } else {
+      vote(pendingRequest, context);
+    }
+  }
+
+  private void vote(PendingRequest pendingRequest, Context context) {
+    if (!largeValueLoader.allowVoteOn(pendingRequest)) {
+      refuse(pendingRequest, Vote.Refused.BUSY, context);
+      return;
+    }
+    if (isOutdated(pendingRequest)) {
+      context.mark("refused a claim of another generation");
+      writePipeline.sendOnceDurable(
+          pendingRequest.client, new Shard.GenerationHint(shard, keyspace.judge().generation()));
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+      return;
+    }
+    Vote vote = keyspace.vote(pendingRequest.subtransaction);
+    if (pendingRequest.isRead()) {
+      answerRead(pendingRequest, vote);
+      return;
+    }
+    boolean abridges =
+        pendingRequest.spansShards()
+            && vote.resultBytes() > loggedResultBytes
+            && vote.showsValues();
+    if (!abridges && !largeValueLoader.allowLogging(pendingRequest, vote, context)) {
+      refuse(pendingRequest, Vote.Refused.BUSY, context);
+      return;
+    }
+    if (abridges) {
+      context.mark("abridged a vote");
+      pendingRequest.unabridged = vote;
+      log(pendingRequest.attemptId, new ShardRow.AbridgedVote(pendingRequest.slots));
+    } else if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
+      log(pendingRequest.attemptId, new ShardRow.VoteRecord(vote, pendingRequest.slots));
+    } else {
+      cast(pendingRequest.attemptId, vote);
+    }
+    if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
+      deferredVoteReplies.add(pendingRequest, voted(pendingRequest, vote), context);
+      preparedTransactions.await(pendingRequest);
+    } else {
+      writePipeline.sendOnceDurable(pendingRequest.client, voted(pendingRequest, vote));
+      if (vote instanceof Vote.Yes) {
+        // Reads see it from now on, though nothing is sent until it is durable.
+        context.note(pendingRequest.attemptId);
+        keyspace.commit(pendingRequest.subtransaction, keyspace.judge(), Optional.empty());
+        writePipeline.keepReadsBehind();
+        lockManager.changed(pendingRequest);
+      }
+      shardAdmission.finish(pendingRequest);
+    }
+    writePipeline.endOfStep(context);
+  }
+
+  /**
+   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
+   * that only as a generation begins, and nobody can name a generation before it has begun.
+   */
+  private boolean isOutdated(PendingRequest pendingRequest) {
+    VoteEvaluator voteEvaluator = keyspace.judge();
+    return voteEvaluator.mayForget(0)
+        && pendingRequest.generation.orElse(voteEvaluator.generation())
+            != voteEvaluator.generation();
+  }
+
+  /** Large results leave in their turn, since that is what paces {@link LargeValueLoader}. */
+  private void answerRead(PendingRequest read, Vote vote) {
+    if (rowCache.hasLargeRows()) {
+      writePipeline.sendOnceConfirmed(read.client, voted(read, vote));
+    } else {
+      writePipeline.answerRead(read.client, voted(read, vote));
+    }
+    shardAdmission.finish(read);
+  }
+
+  private void refuse(PendingRequest pendingRequest, Vote.Refused refusal, Context context) {
+    if (!answeredFromRecord(pendingRequest, context)) {
+      context.mark(refusal == Vote.Refused.BUSY ? "refused as busy" : "refused as conflicting");
+      if (!pendingRequest.isRead()) {
+        cast(pendingRequest.attemptId, refusal);
+      }
+      writePipeline.sendOnceDurable(pendingRequest.client, voted(pendingRequest, refusal));
+    }
+    shardAdmission.finish(pendingRequest);
+  }
+
+  private void cast(AttemptId attemptId, Vote vote) {
+    log(attemptId, new ShardRow.VoteRecord(vote, List.of()));
+  }
+
+  private void log(AttemptId attemptId, ShardRow vote) {
+    rowCache.put(RowKeys.vote(attemptId), vote);
+    voteGarbageCollector.voted(attemptId);
+  }
+
+  /** Answers a prepare that has its vote already, or can never have one. */
+  private boolean answeredFromRecord(PendingRequest pendingRequest, Context context) {
+    AttemptId attemptId = pendingRequest.attemptId;
+    if (pendingRequest.isRead()
+        || (rowCache.vote(attemptId).isEmpty() && !voteGarbageCollector.isSealed(attemptId))) {
+      return false;
+    }
+    context.mark("answered from the record");
+    tell(
+        attemptId, pendingRequest.subtransaction.slot(), List.of(), pendingRequest.client, context);
+    return true;
+  }
+
+  private boolean mayBeThinned(AttemptId attemptId, List<Integer> slots) {
+    return rowCache.vote(attemptId).isEmpty()
+        && partialVoteCollector.mayHaveDeleted(attemptId, slots);
+  }
+
+  /** The seal is a refusal of every attempt below it that has no vote. */
+  private void tell(
+      AttemptId attemptId, int slot, List<Integer> slots, Ref<?> asker, Context context) {
+    preparedTransactions.disclose(attemptId);
+    Optional<Vote> vote =
+        voteGarbageCollector.isForgotten(attemptId) || mayBeThinned(attemptId, slots)
+            ? Optional.empty()
+            : Optional.of(rowCache.vote(attemptId).orElse(Vote.Refused.CONFLICT));
+    if (asker.face().equals(PeerShard.SHARD)) {
+      PeerShard.Message answer =
+          vote.isPresent()
+              ? new PeerShard.VoteReport(attemptId, slot, PeerShard.VoteKind.of(vote.get()))
+              : new PeerShard.Forgotten(attemptId, slot);
+      writePipeline.sendOnceDurable(asker.as(PeerShard.SHARD), answer);
+      return;
+    }
+    Ref<Shard.Reply> client = asker.as(Shard.CLIENT);
+    if (voteGarbageCollector.isSealed(attemptId)) {
+      writePipeline.sendOnceDurable(client, new Shard.Sealed(voteGarbageCollector.sealedBelow()));
+    }
+    if (vote.isPresent() && rowCache.isAbridged(attemptId)) {
+      context.mark("asked about an abridged vote");
+      vote = preparedTransactions.unabridged(attemptId);
+    }
+    if (vote.isPresent()) {
+      writePipeline.sendOnceDurable(client, new Shard.Voted(attemptId, slot, vote.get()));
+    } else {
+      context.mark("asked about a forgotten attempt");
+      writePipeline.sendOnceDurable(client, new Shard.Forgotten(attemptId, slot));
+    }
+  }
+
+  private PendingRequest stopWaiting(AttemptId attemptId) {
+    PendingRequest pendingRequest = waiting.remove(attemptId);
+    lockManager.dequeue(pendingRequest);
+    if (pendingRequest.isGlance()) {
+      deferredVoteReplies.stir();
+    }
+    return pendingRequest;
+  }
+
+  private static Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
+    return new Shard.Voted(pendingRequest.attemptId, pendingRequest.subtransaction.slot(), vote);
+  }
+}

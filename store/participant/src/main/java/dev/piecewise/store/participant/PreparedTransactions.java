@@ -1,0 +1,406 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The attempts that hold keys here, until their coordinator or the other parts' votes decide them.
+ *
+ * <p>A decision follows from the votes, which are durable. So it is written without haste, and a
+ * leader that loses it just leaves its successor to find it out again.
+ */
+final class PreparedTransactions {
+  /** Reminds that a node with a coordinator seems to be down. */
+  record Suspected(int node) {}
+
+  /** Each may have a thousand keys, and a list of them has to fit one message. */
+  private static final int ORPHANS_LISTED = 8;
+
+  /** After so many questions in vain, the link to a fellow's leader may be cut. */
+  private static final int DIRECT_ASKINGS = 3;
+
+  /**
+   * Each part asks all the others, so the questions grow with the square of an attempt's width. A
+   * part therefore waits once more for every so many fellows that it has yet to hear from. Else a
+   * backlog that delays a few wide attempts would grow by their questions, and delay the next. For
+   * the same reason a shard asks about one such attempt at a time.
+   */
+  private static final int FELLOWS_PER_WAIT = 8;
+
+  private final LeaderState leaderState;
+  private final ParticipantSettings.Patience patience;
+  private final boolean appeals;
+  private final SortedMap<AttemptId, Holder> holders = new TreeMap<>();
+
+  /** The seats below {@code seats} that nobody has. */
+  private final NavigableSet<Integer> freeSeats = new TreeSet<>();
+
+  private int seats;
+
+  /** Until the next wide attempt may be asked about. */
+  private int quietPatrols;
+
+  /** The one that it keeps quiet for, or null. Its decision shows that the fellows keep up. */
+  private AttemptId askedAbout;
+
+  /** The nodes whose coordinators still owed a decision at the last patrol. */
+  private Set<Integer> watched = Set.of();
+
+  private static final class Holder {
+    final PendingRequest pendingRequest;
+    final VoteEvaluator voter;
+    final int seat;
+
+    /** What the other parts have said, by slot. */
+    final Map<Integer, VoteKind> stances = new HashMap<>();
+
+    /** The gap between the last two askings, in patrols; 0 until the fellows are first asked. */
+    int gap;
+
+    int patrolsLeft;
+    int directAskingsLeft = DIRECT_ASKINGS;
+
+    /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
+    boolean orphaned;
+
+    Holder(PendingRequest pendingRequest, VoteEvaluator voter, int seat, int patrols) {
+      this.pendingRequest = pendingRequest;
+      this.voter = voter;
+      this.seat = seat;
+      waitFor(patrols);
+    }
+
+    void waitFor(int patrols) {
+      patrolsLeft = patrols * width();
+    }
+
+    int width() {
+      int unheard = pendingRequest.slots.size() - 1 - stances.size();
+      return Math.max(1, Math.ceilDiv(unheard, FELLOWS_PER_WAIT));
+    }
+
+    /** Whether it would have asked by now, but for other wide attempts. */
+    boolean awaitsItsTurn() {
+      return patrolsLeft <= 0;
+    }
+  }
+
+  PreparedTransactions(LeaderState leaderState, ParticipantSettings participantSettings) {
+    this.leaderState = leaderState;
+    patience = participantSettings.patience();
+    appeals = participantSettings.upkeep().isPresent();
+  }
+
+  Set<AttemptId> undecided() {
+    return holders.keySet();
+  }
+
+  /** How many of the undecided attempts the fellow shards have been asked about, or soon are. */
+  int inDoubt() {
+    return (int) holders.values().stream().filter(it -> it.gap > 0 || it.awaitsItsTurn()).count();
+  }
+
+  int orphaned() {
+    return (int) holders.values().stream().filter(holder -> holder.orphaned).count();
+  }
+
+  /** The attempts that an earlier leader left, or that some shard may have forgotten. */
+  int possibleOrphans(long forgottenBelow) {
+    return (int)
+        holders.values().stream()
+            .filter(
+                it ->
+                    it.orphaned
+                        || it.pendingRequest.client == null
+                        || it.pendingRequest.attemptId.stamp() < forgottenBelow)
+            .count();
+  }
+
+  List<Reconciliation.Orphan> oldestOrphans() {
+    return holders.values().stream()
+        .filter(holder -> holder.orphaned)
+        .limit(ORPHANS_LISTED)
+        .map(this::describe)
+        .toList();
+  }
+
+  long oldestStamp() {
+    return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
+  }
+
+  /** The least stamp from which on nothing below the given one is undecided. */
+  long decidedFrom(long below) {
+    var older = holders.headMap(new AttemptId(below, Long.MIN_VALUE, Long.MIN_VALUE));
+    return older.isEmpty() ? 0 : older.lastKey().stamp() + 1;
+  }
+
+  /** Holds the keys of a ticket that was just voted on. */
+  void await(PendingRequest pendingRequest) {
+    VoteEvaluator voter = leaderState.keyspace.judge();
+    int seat = freeSeats.isEmpty() ? seats++ : freeSeats.removeFirst();
+    leaderState.writePipeline.put(
+        RowKeys.undecided(seat),
+        new ShardRow.Prepared(
+            pendingRequest.attemptId,
+            pendingRequest.rank.age(),
+            pendingRequest.slots,
+            pendingRequest.subtransaction,
+            voter));
+    hold(pendingRequest, voter, seat);
+  }
+
+  /** Holds an earlier leader's keys again. Its decision has probably gone to that leader. */
+  void recover(RowTask.Recovery recovery, Context context) {
+    context.mark("recovered an undecided attempt");
+    for (; seats <= recovery.seat(); seats++) {
+      freeSeats.add(seats);
+    }
+    freeSeats.remove(recovery.seat());
+    askInTurn(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
+  }
+
+  /**
+   * A coordinator that has sent its decision asks for no results again. The vote itself may have to
+   * stay for long, if a shard that it names goes out.
+   */
+  void dropResults(AttemptId attemptId, Context context) {
+    if (holders.containsKey(attemptId)) {
+      Vote vote = leaderState.rowCache.vote(attemptId).orElseThrow();
+      if (vote.showsValues() && vote.resultBytes() > ShardRow.OVERHEAD_BYTES) {
+        context.mark("dropped the results of a decided vote");
+        leaderState.rowCache.put(
+            RowKeys.vote(attemptId),
+            new ShardRow.AbridgedVote(holders.get(attemptId).pendingRequest.slots));
+      }
+    }
+  }
+
+  void decide(AttemptId attemptId, boolean commit, Context context) {
+    Holder holder = holders.remove(attemptId);
+    if (holder == null) {
+      return;
+    }
+    // A deposed leader may have declined what its successor voted for.
+    if (commit && leaderState.rowCache.vote(attemptId).orElseThrow() instanceof Vote.Yes) {
+      commit(holder, context);
+    }
+    leaderState.writePipeline.delete(RowKeys.undecided(holder.seat));
+    leaderState.writePipeline.endOfStep(context);
+    freeSeats.add(holder.seat);
+    while (freeSeats.remove(seats - 1)) {
+      seats--;
+    }
+    leaderState.deferredVoteReplies.release(holder.pendingRequest);
+    leaderState.lockManager.release(holder.pendingRequest, commit);
+    leaderState.shardAdmission.finish(holder.pendingRequest);
+    if (attemptId.equals(askedAbout)) {
+      endQuiet(context);
+    }
+  }
+
+  /** A decline waits for all the votes just as a yes does, so that all were true together. */
+  void heard(PeerShard.VoteReport voteReport, Context context) {
+    AttemptId attemptId = voteReport.attempt();
+    Holder holder = holders.get(attemptId);
+    if (holder == null) {
+      return;
+    }
+    holder.stances.put(voteReport.slot(), voteReport.stance());
+    if (voteReport.stance() == VoteKind.NO
+        || holder.stances.size() == holder.pendingRequest.slots.size() - 1) {
+      boolean commit = holder.stances.values().stream().allMatch(VoteKind.YES::equals);
+      context.mark(commit ? "resolved to commit" : "resolved to abort");
+      decide(attemptId, commit, context);
+    }
+  }
+
+  /** A deposed leader may hear this in a healthy cluster, so it only takes note. */
+  void heardForgotten(AttemptId attemptId, Context context) {
+    Holder holder = holders.get(attemptId);
+    if (holder != null && !holder.orphaned) {
+      context.mark("found an orphaned attempt");
+      holder.orphaned = true;
+    }
+  }
+
+  /** Someone is about to be told the vote on an attempt, which may hold keys here. */
+  void disclose(AttemptId attemptId) {
+    Holder holder = holders.get(attemptId);
+    if (holder != null) {
+      leaderState.deferredVoteReplies.disclose(holder.pendingRequest);
+    }
+  }
+
+  /** The whole of an abridged vote, if this leader cast it and the attempt is undecided. */
+  Optional<Vote> unabridged(AttemptId attemptId) {
+    return Optional.ofNullable(holders.get(attemptId))
+        .map(holder -> holder.pendingRequest.unabridged);
+  }
+
+  /** Resolves a holder now, and aborts it if it is still waiting for keys elsewhere. */
+  void wound(PendingRequest pendingRequest, Context context) {
+    context.mark("wounded a younger holder");
+    pendingRequest.wounded = true;
+    askFellows(holders.get(pendingRequest.attemptId), context);
+  }
+
+  /** After a split, a decision goes to one side only. So the other had better find it out. */
+  void hurryStrays(Context context) {
+    for (Holder holder : holders.values()) {
+      if (holder.pendingRequest.slotOutside(leaderState.slotOwnership.slots()).isPresent()) {
+        askInTurn(holder, context);
+      }
+    }
+  }
+
+  void patrol(Context context) {
+    var awaited = new TreeSet<Integer>();
+    for (Holder holder : holders.values()) {
+      leaderState.deferredVoteReplies.patrol(holder.pendingRequest);
+      if (--holder.patrolsLeft <= 0) {
+        askInTurn(holder, context);
+      } else if (holder.gap == 0) {
+        awaited.add(holder.pendingRequest.client.node());
+      }
+    }
+    if (quietPatrols > 0 && --quietPatrols == 0) {
+      endQuiet(context);
+    }
+    watch(awaited, context);
+  }
+
+  /** The timer is slow, or a mere backlog would set every shard asking. This is the quick way. */
+  void suspect(int coordinator, Context context) {
+    for (Holder holder : holders.values()) {
+      if (holder.gap == 0
+          && !holder.awaitsItsTurn()
+          && holder.pendingRequest.client.node() == coordinator) {
+        context.mark("suspected a coordinator");
+        askInTurn(holder, context);
+      }
+    }
+  }
+
+  void watch(Set<Integer> nodes, Context context) {
+    watched.stream()
+        .filter(node -> !nodes.contains(node))
+        .forEach(node -> context.cancel(new Suspected(node)));
+    nodes.forEach(node -> context.onSuspicion(node, new Suspected(node)));
+    watched = nodes;
+  }
+
+  /** After a split, the shard on its other side commits the rest of the part. */
+  private void commit(Holder holder, Context context) {
+    SlotRange owned = leaderState.slotOwnership.heldSlots();
+    if (holder.pendingRequest.slotOutside(owned).isEmpty()) {
+      leaderState.keyspace.commit(
+          holder.pendingRequest.subtransaction, holder.voter, Optional.of(holder.pendingRequest));
+    } else {
+      context.mark("committed across a split");
+      holder
+          .pendingRequest
+          .subtransaction
+          .within(owned)
+          .ifPresent(
+              own ->
+                  leaderState.keyspace.commit(
+                      own, holder.voter, Optional.of(holder.pendingRequest)));
+    }
+  }
+
+  private Reconciliation.Orphan describe(Holder holder) {
+    PendingRequest pendingRequest = holder.pendingRequest;
+    return new Reconciliation.Orphan(
+        pendingRequest.attemptId,
+        pendingRequest.slots,
+        pendingRequest.subtransaction.claim().map(Subtransaction.IdClaim::id),
+        pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
+        leaderState.rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
+            || holder.stances.containsValue(VoteKind.DECLINED));
+  }
+
+  private Holder hold(PendingRequest pendingRequest, VoteEvaluator voter, int seat) {
+    var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving());
+    holders.put(pendingRequest.attemptId, holder);
+    leaderState.lockManager.hold(pendingRequest, voter.generation());
+    return holder;
+  }
+
+  /** A fellow that has long been silent may have thinned its votes. */
+  private PeerShard.Message question(
+      PendingRequest pendingRequest, int slot, boolean late, Ref<PeerShard.Message> asker) {
+    var queryVote =
+        new PeerShard.QueryVote(pendingRequest.attemptId, slot, pendingRequest.wounded, asker);
+    return late && appeals
+        ? new PeerShard.QueryVoteWithSlots(queryVote, pendingRequest.slots)
+        : queryVote;
+  }
+
+  private void endQuiet(Context context) {
+    quietPatrols = 0;
+    askedAbout = null;
+    holders.values().stream()
+        .filter(Holder::awaitsItsTurn)
+        .min(Comparator.comparingInt(it -> it.patrolsLeft))
+        .ifPresent(longestWaiting -> askInTurn(longestWaiting, context));
+  }
+
+  private void askInTurn(Holder holder, Context context) {
+    if (holder.width() == 1) {
+      askFellows(holder, context);
+    } else if (quietPatrols == 0) {
+      quietPatrols = holder.width();
+      askedAbout = holder.pendingRequest.attemptId;
+      askFellows(holder, context);
+    } else {
+      holder.patrolsLeft = Math.min(holder.patrolsLeft, 0);
+    }
+  }
+
+  private void askFellows(Holder holder, Context context) {
+    // Wounds are common, and a shard's first node nearly always leads. If not, a patrol asks all.
+    boolean leaderOnly = holder.gap == 0 && holder.pendingRequest.wounded;
+    holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
+    holder.waitFor(holder.gap);
+    boolean relayed = holder.directAskingsLeft == 0;
+    holder.directAskingsLeft -= relayed ? 0 : 1;
+    if (!leaderState.shardAdmission.hasRoomToResolve()) {
+      return;
+    }
+    PendingRequest pendingRequest = holder.pendingRequest;
+    for (int slot : pendingRequest.slots) {
+      if (slot != pendingRequest.subtransaction.slot() && !holder.stances.containsKey(slot)) {
+        PeerShard.Message resolve =
+            question(pendingRequest, slot, relayed, context.self(PeerShard.SHARD));
+        ShardMap.Owner fellow = leaderState.slotOwnership.map().ownerOf(slot);
+        for (int node : leaderOnly ? fellow.nodes().subList(0, 1) : fellow.nodes()) {
+          leaderState.writePipeline.sendOnceDurable(PeerShard.at(node, fellow.shard()), resolve);
+        }
+        if (relayed) {
+          FollowerRelay.ask(
+              leaderState, fellow, asker -> question(pendingRequest, slot, true, asker), context);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Counts generations, and sweeps away the ids and deleted keys that have been kept long enough.
+ *
+ * <p>A generation is measured by a {@link SteppedTimer}. So neither a jump of the clock nor a
+ * change of leader can make one short. The next leader goes on with the generation, and with the
+ * sweep.
+ */
+final class RetentionSweeper {
+  private final LeaderState leaderState;
+  private final ClockQuorum clocks;
+  private final ParticipantSettings.Retention retention;
+  private final int pageRows;
+  private final SteppedTimer timer;
+  private final boolean logsProgress;
+
+  /** Where a sweep that is due begins. */
+  private Bytes sweepStart = RowKeys.EXPIRING_FROM;
+
+  /** Where the sweep goes on, or null between sweeps. */
+  private Bytes sweepFrom;
+
+  private boolean sweepDue;
+  private boolean timerSet;
+
+  RetentionSweeper(
+      LeaderState leaderState, ClockQuorum clocks, ParticipantSettings participantSettings) {
+    this.leaderState = leaderState;
+    this.clocks = clocks;
+    retention = participantSettings.retention().orElseThrow();
+    pageRows = participantSettings.limits().pageRows();
+    Duration generation = retention.time().dividedBy(retention.generations());
+    timer =
+        new SteppedTimer(
+            LeaderTimer.GROW_OLDER, generation, Duration.ZERO, participantSettings.upkeep());
+    logsProgress = participantSettings.upkeep().isPresent();
+  }
+
+  /** A child reads its table again when the copy ends, and the row that it found may be gone. */
+  void dropProgress() {
+    timer.recover(0);
+  }
+
+  /** The rows of a torn table may be of different generations. */
+  void recover(ShardRow.RetentionProgress progress) {
+    if (progress.generation() == leaderState.keyspace.judge().generation()) {
+      timer.recover(progress.elapsedMillis());
+    }
+    sweepDue = progress.sweepFrom().isPresent();
+    sweepStart = progress.sweepFrom().orElse(RowKeys.EXPIRING_FROM);
+  }
+
+  void keepTime(Context context) {
+    if (!timerSet) {
+      timerSet = true;
+      timer.beginStep(context);
+    }
+  }
+
+  /** Returns whether a new generation has begun. */
+  boolean stepEnded(Context context) {
+    timerSet = false;
+    boolean older = timer.endStep();
+    if (older) {
+      leaderState.keyspace.growOlder();
+      sweepDue |= sweepFrom == null && leaderState.keyspace.judge().mayForget(0);
+    }
+    if (sweepDue) {
+      clocks.poll(context);
+      sweepIfDue(context);
+    }
+    logProgress();
+    return older;
+  }
+
+  private void logProgress() {
+    if (!logsProgress) {
+      return;
+    }
+    Optional<Bytes> sweep = Optional.ofNullable(sweepDue ? sweepStart : sweepFrom);
+    if (timer.elapsedMillis() == 0 && sweep.isEmpty()) {
+      leaderState.writePipeline.delete(RowKeys.AGING);
+    } else {
+      long generation = leaderState.keyspace.judge().generation();
+      leaderState.writePipeline.put(
+          RowKeys.AGING, new ShardRow.RetentionProgress(generation, timer.elapsedMillis(), sweep));
+    }
+  }
+
+  /** A sweep begins once most clocks are known. If they are lost, the next step asks again. */
+  void sweepIfDue(Context context) {
+    if (sweepDue && clocks.hasMajority()) {
+      sweepDue = false;
+      sweepFrom = sweepStart;
+      sweepStart = RowKeys.EXPIRING_FROM;
+      askForPage(context);
+    }
+  }
+
+  void askForPage(Context context) {
+    context.send(
+        context.self(Table.REPLICA),
+        new Table.Scan(
+            leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, RowKeys.EXPIRING_TO, pageRows));
+  }
+
+  /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */
+  RowTask.Expiry sift(List<Disk.Row> page, Context context) {
+    VoteEvaluator voteEvaluator = leaderState.keyspace.judge();
+    var old = new ArrayList<Bytes>();
+    for (Disk.Row row : page) {
+      if (row.value() instanceof ShardRow.Tombstone(long since) && voteEvaluator.mayForget(since)) {
+        old.add(RowKeys.data(RowKeys.keyIn(row.key())));
+      } else if (row.value() instanceof ShardRow.OutcomeRecord id
+          && voteEvaluator.mayForget(id.generation())) {
+        old.add(row.key());
+      }
+    }
+    sweepFrom = page.size() < pageRows ? null : RowKeys.after(page.getLast().key());
+    if (sweepFrom != null) {
+      // A sweep that finds mostly garbage has fallen behind, and hurries.
+      boolean behind = 2 * old.size() > page.size();
+      context.setTimer(LeaderTimer.SWEEP, retention.pause().dividedBy(behind ? 16 : 1));
+    } else {
+      logProgress();
+    }
+    return new RowTask.Expiry(List.copyOf(old));
+  }
+
+  void expire(RowTask.Expiry expiry, Context context) {
+    for (Bytes row : expiry.rows()) {
+      if (!leaderState.slotOwnership.owns(RowKeys.slotIn(row))) {
+        continue;
+      }
+      switch (leaderState.rowCache.get(row)) {
+        case ShardRow.OutcomeRecord id -> expireId(row, id, context);
+        case ShardRow.Data(VersionedValue versionedValue) ->
+            expireDeletion(row, versionedValue, context);
+        case null, default -> {}
+      }
+    }
+    leaderState.rowCache.leave(expiry);
+  }
+
+  /**
+   * Forgetting an id expires every deadline up to its own. A node with a wrong clock may have let
+   * in one that lies far ahead, so the id is kept until most clocks have passed it.
+   */
+  private void expireId(Bytes row, ShardRow.OutcomeRecord id, Context context) {
+    long until = id.outcome().untilMillis();
+    if (!leaderState.keyspace.judge().mayForget(id.generation())) {
+      return;
+    }
+    if (until == RecordedOutcome.NO_DEADLINE || clocks.hasPassed(until)) {
+      context.mark("forgot an id");
+      leaderState.keyspace.forgetId(row, id.outcome());
+    } else {
+      context.mark("kept an id until its deadline");
+    }
+  }
+
+  /** An undecided attempt still has to write a version above this one, however old it is. */
+  private void expireDeletion(Bytes row, VersionedValue versionedValue, Context context) {
+    boolean forget =
+        leaderState.keyspace.judge().mayForget(versionedValue)
+            && !leaderState.lockManager.isInUse(row);
+    if (forget) {
+      context.mark("forgot a deleted key");
+      leaderState.rowCache.delete(row);
+    }
+    if (forget || versionedValue.isPresent()) {
+      leaderState.writePipeline.delete(RowKeys.deletion(RowKeys.keyIn(row)));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import java.util.List;
+import java.util.Optional;
+
+/** Work that needs some rows in the {@link RowCache} before it can run. */
+sealed interface RowTask
+    permits PendingRequest, RowTask.Challenge, RowTask.Recovery, RowTask.Expiry {
+  List<Bytes> rows();
+
+  /** The attempt that it may vote on. The row of that vote is its last. */
+  default Optional<AttemptId> votesOn() {
+    return Optional.empty();
+  }
+
+  /**
+   * A coordinator or a fellow shard wants a vote, even if it has to be a refusal.
+   *
+   * @param slots those of all the attempt's parts, or none if the asker has not named them
+   */
+  record Challenge(AttemptId attempt, int slot, boolean insists, Ref<?> asker, List<Integer> slots)
+      implements RowTask {
+    @Override
+    public List<Bytes> rows() {
+      return List.of(RowKeys.vote(attempt));
+    }
+
+    @Override
+    public Optional<AttemptId> votesOn() {
+      return Optional.of(attempt);
+    }
+  }
+
+  /** An attempt that an earlier leader left undecided takes its locks again. */
+  record Recovery(PendingRequest ticket, ShardRow.Prepared undecided, int seat) implements RowTask {
+    @Override
+    public List<Bytes> rows() {
+      return ticket.rows();
+    }
+  }
+
+  /** The sweep found these ids and deleted keys old enough to forget. */
+  record Expiry(List<Bytes> rows) implements RowTask {}
+}

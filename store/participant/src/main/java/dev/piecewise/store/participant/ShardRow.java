@@ -1,0 +1,265 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.SlotWatermarks;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.TransactionAge;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.SizeEstimates;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+import java.util.Optional;
+
+/** The values that a participant keeps in its table. {@link RowKeys} says where. */
+public sealed interface ShardRow extends Table.Sized {
+  /** A guess at the size of whatever has no size of its own. */
+  int OVERHEAD_BYTES = 32;
+
+  @Override
+  default int approximateBytes() {
+    return OVERHEAD_BYTES;
+  }
+
+  /**
+   * A key's value and version. A deleted key keeps its version for a while, for watches. Of a large
+   * value this is only the outline, so that a leader learns what it weighs before it loads it.
+   */
+  record Data(VersionedValue cell) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + cell.value().orElse(Bytes.EMPTY).length();
+    }
+  }
+
+  /** The value that a {@link Data} outlines. The two are always written together. */
+  record LargeValue(Bytes value) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + value.length();
+    }
+  }
+
+  /** Leads the sweep to a deleted key, so that it need not read all the data. */
+  record Tombstone(long generation) implements ShardRow {}
+
+  /**
+   * A client's id, and the generation in which it got its outcome.
+   *
+   * @param attempt the one that committed, if it spanned shards; for an {@link OutcomeSearch}
+   * @param slots those of all that attempt's parts, as in a {@link VoteRecord}
+   */
+  record OutcomeRecord(
+      RecordedOutcome outcome, long generation, Optional<AttemptId> attempt, List<Integer> slots)
+      implements ShardRow {
+    boolean isFrom(AttemptId other) {
+      return attempt.filter(other::equals).isPresent();
+    }
+  }
+
+  /**
+   * A vote, with its results, so that any later leader can repeat it.
+   *
+   * @param slots those of all the attempt's parts, if it spans shards and this part held keys. A
+   *     forced recovery finds by them what a shard has lost
+   */
+  record VoteRecord(Vote vote, List<Integer> slots) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return overheadWith(slots) + vote.resultBytes();
+    }
+  }
+
+  /**
+   * In place of a {@link VoteRecord}: a yes whose results only the leader that cast it could tell.
+   */
+  record AbridgedVote(List<Integer> slots) implements ShardRow {
+    /** As much of the vote as it takes to decide. */
+    public static final Vote VOTE = new Vote.Yes(List.of());
+
+    @Override
+    public int approximateBytes() {
+      return overheadWith(slots);
+    }
+  }
+
+  /**
+   * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
+   * these.
+   *
+   * @param judge the one that voted
+   */
+  record Prepared(
+      AttemptId attempt,
+      TransactionAge age,
+      List<Integer> slots,
+      Subtransaction part,
+      VoteEvaluator judge)
+      implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return bytesOf(part) - OVERHEAD_BYTES + overheadWith(slots);
+    }
+  }
+
+  /**
+   * Where the votes stand, by their attempts' stamps. Each of these only rises.
+   *
+   * @param forgottenBelow votes below this are deleted
+   * @param sealedBelow no vote below this is cast any more
+   * @param votedBelow above every vote
+   */
+  record Watermarks(long forgottenBelow, long sealedBelow, long votedBelow) implements ShardRow {}
+
+  /** See {@link VoteEvaluator}. */
+  record Generation(long number, long expiredBelowMillis) implements ShardRow {}
+
+  /**
+   * See {@link VersionMask}.
+   *
+   * @param forcedAt the last forced restart that the writer's log remembered, or 0
+   */
+  record LastLoss(long name, long forcedAt) implements ShardRow {}
+
+  /**
+   * How far {@link RetentionSweeper} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of this generation has passed
+   * @param sweepFrom where an unfinished sweep goes on
+   */
+  record RetentionProgress(long generation, long elapsedMillis, Optional<Bytes> sweepFrom)
+      implements ShardRow {}
+
+  /**
+   * How far {@link VoteGarbageCollector} has come, for the next leader.
+   *
+   * @param elapsedMillis at least so much of the period has passed
+   * @param nextSeal what is sealed at its end; 0 if it has not begun
+   * @param lastSeal what was sealed at the end of the period before
+   * @param stalledPeriods how many have ended since votes were last forgotten, up to a limit
+   */
+  record VoteGcProgress(long elapsedMillis, long nextSeal, long lastSeal, int stalledPeriods)
+      implements ShardRow {}
+
+  /**
+   * Where {@link PartialVoteCollector} stands.
+   *
+   * @param stretches in the order of their stamps
+   * @param sweptBelow the votes below this have been looked at
+   * @param sharedBelow an attempt below this may be held on the other side of a split
+   */
+  record PartialGcProgress(List<CollectedRange> stretches, long sweptBelow, long sharedBelow)
+      implements ShardRow {
+    public PartialGcProgress {
+      stretches = List.copyOf(stretches);
+    }
+  }
+
+  /** Among these stamps, only the votes on attempts that name a kept slot are sure to be there. */
+  record CollectedRange(long from, long below, List<SlotRange> kept) {
+    public CollectedRange {
+      kept = List.copyOf(kept);
+    }
+
+    /** Whether the vote on an attempt with these slots may go. With none, on any attempt. */
+    public boolean drops(AttemptId attemptId, List<Integer> slots) {
+      return from <= attemptId.stamp()
+          && attemptId.stamp() < below
+          && slots.stream().noneMatch(slot -> kept.stream().anyMatch(it -> it.contains(slot)));
+    }
+
+    /** Whether it keeps every vote that names any of these slots. */
+    public boolean keepsAll(SlotRange slots) {
+      return kept.stream().anyMatch(it -> it.contains(slots.first()) && it.contains(slots.last()));
+    }
+
+    CollectedRange alsoKeeping(List<SlotRange> more) {
+      var either = new SlotWatermarks();
+      kept.forEach(slots -> either.raise(slots, 1));
+      more.forEach(slots -> either.raise(slots, 1));
+      var neither = new SlotWatermarks();
+      either.below(1).forEach(slots -> neither.raise(slots, 1));
+      return new CollectedRange(from, below, neither.below(1));
+    }
+  }
+
+  /** How many keys have a value. */
+  record KeyCount(long keys) implements ShardRow {}
+
+  /**
+   * The slots that the shard owns. Without this row it has those of the founding map, if any.
+   *
+   * @param gifts what it has handed over, and to whom
+   * @param splitsClosed no other split up to this epoch will happen
+   * @param copies how many it has begun
+   */
+  record OwnershipRecord(
+      SlotRange slots, List<ShardMap.Range> gifts, long splitsClosed, long copies)
+      implements ShardRow {
+    public OwnershipRecord {
+      gifts = List.copyOf(gifts);
+    }
+
+    static OwnershipRecord to(SlotRange slots) {
+      return new OwnershipRecord(slots, List.of(), 0, 0);
+    }
+  }
+
+  /** The last parcel of a split, from when the slots are given up until the child has them. */
+  record FinalSplitChunk(SplitTransfer.ChunkId label, List<Disk.Change> changes)
+      implements ShardRow {
+    public FinalSplitChunk {
+      changes = List.copyOf(changes);
+    }
+
+    @Override
+    public int approximateBytes() {
+      return OVERHEAD_BYTES + changes.stream().mapToInt(SizeEstimates::of).sum();
+    }
+  }
+
+  /**
+   * Where a {@link SplitCheckpoint} stands.
+   *
+   * @param labels the parcel that the child last acknowledged, and those that were sent since
+   * @param next the first row that the child may lack, apart from those that are marked
+   * @param keys how many of the rows before that are keys with values
+   */
+  record CopyProgress(
+      SlotRange slots, int child, List<SplitTransfer.ChunkId> labels, Bytes next, long keys)
+      implements ShardRow {
+    public CopyProgress {
+      labels = List.copyOf(labels);
+    }
+  }
+
+  /** Marks a row that has changed since it was copied, and says what it now weighs. */
+  record DirtyMarker(int rowBytes) implements ShardRow {}
+
+  /** The last parcel that the shard has taken from its parent. */
+  record LastReceivedChunk(SplitTransfer.ChunkId taken) implements ShardRow {}
+
+  /** Moves of a lower epoch are ignored. */
+  record LatestMove(long epoch) implements ShardRow {}
+
+  /** About how much memory a part takes. */
+  static int bytesOf(Subtransaction subtransaction) {
+    int bytes = OVERHEAD_BYTES;
+    for (Op op : subtransaction.ops()) {
+      bytes += OVERHEAD_BYTES + op.bytes();
+    }
+    return bytes;
+  }
+
+  /** The usual guess covers a few slots, but an attempt may have hundreds of parts. */
+  private static int overheadWith(List<Integer> slots) {
+    return Math.max(OVERHEAD_BYTES, Integer.BYTES * slots.size());
+  }
+}

@@ -1,0 +1,136 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/**
+ * Makes a child the owner of its slots again, when its table has gone back to before the split
+ * ended and no other shard has the rows any more.
+ *
+ * <p>The table is then empty, or holds part of a copy. That is no snapshot of any moment: its
+ * undecided attempts may not fit its rows, and a large value may lack its body. So the attempts and
+ * those values are deleted, and the other keys are kept and counted. A table that is {@linkplain
+ * Table.Torn torn} is mended in the same way.
+ */
+final class SplitChildRecovery {
+  private final LeaderState leaderState;
+  private final int pageRows;
+
+  /** Null unless the slots' rows are being counted. */
+  private SlotRange slots;
+
+  /** Whether the shard owns those slots already. */
+  private boolean mending;
+
+  private long keys;
+
+  /** Null unless the body of this row is being read. */
+  private Disk.Row outline;
+
+  SplitChildRecovery(LeaderState leaderState, int pageRows) {
+    this.leaderState = leaderState;
+    this.pageRows = pageRows;
+  }
+
+  boolean isUnderWay() {
+    return slots != null;
+  }
+
+  void begin(SlotRange adopted, Context context) {
+    if (!isUnderWay() && !leaderState.slotOwnership.ownsAny()) {
+      count(adopted, context);
+    }
+  }
+
+  void mend(Context context) {
+    mending = true;
+    count(leaderState.slotOwnership.heldSlots(), context);
+  }
+
+  private void count(SlotRange counted, Context context) {
+    slots = counted;
+    scanFrom(RowKeys.dataFrom(ScanCursors.startOf(slots.first())), context);
+  }
+
+  /** Returns whether the table is about to own slots, so that the leader must recover from it. */
+  boolean found(List<Disk.Row> rows, Context context) {
+    if (outline != null) {
+      checkBody(rows, context);
+      return false;
+    }
+    if (rows.isEmpty()) {
+      finish(context);
+      return true;
+    }
+    for (Disk.Row row : rows) {
+      if (cellOf(row).isOutline()) {
+        outline = row;
+        List<Bytes> body = List.of(RowKeys.bodyOf(row.key()));
+        ask(new Table.Read(leaderState.reign, ReadPurpose.ADOPTION.id(), body), context);
+        return false;
+      }
+      keys += cellOf(row).isPresent() ? 1 : 0;
+    }
+    scanFrom(RowKeys.after(rows.getLast().key()), context);
+    return false;
+  }
+
+  private void checkBody(List<Disk.Row> found, Context context) {
+    if (!found.isEmpty()
+        && ((ShardRow.LargeValue) found.getFirst().value()).value().length()
+            == cellOf(outline).length()) {
+      keys++;
+    } else {
+      leaderState.writePipeline.delete(outline.key());
+      leaderState.writePipeline.delete(RowKeys.bodyOf(outline.key()));
+    }
+    scanFrom(RowKeys.after(outline.key()), context);
+    outline = null;
+  }
+
+  private void finish(Context context) {
+    if (mending) {
+      // The votes stay, so that no other shard decides an attempt differently.
+      context.mark("mended a torn table");
+      leaderState.writePipeline.deleteRange(RowKeys.UNDECIDED_FROM, RowKeys.UNDECIDED_TO);
+      leaderState.writePipeline.delete(Table.TORN);
+    } else {
+      takeSlots(context);
+    }
+    leaderState.writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
+    leaderState.writePipeline.flush(context);
+    slots = null;
+  }
+
+  private void takeSlots(Context context) {
+    Require.that(!leaderState.slotOwnership.ownsAny(), "no parcel is taken during an adoption");
+    context.mark("adopted slots");
+    for (SlotRange others : SlotRange.ALL.without(slots)) {
+      RowKeys.ownedWith(others)
+          .forEach(rows -> leaderState.writePipeline.deleteRange(rows.from(), rows.to()));
+    }
+    leaderState.writePipeline.deleteRange(RowKeys.ATTEMPTS.from(), RowKeys.ATTEMPTS.to());
+    leaderState.writePipeline.put(RowKeys.DEED, ShardRow.OwnershipRecord.to(slots));
+  }
+
+  private void scanFrom(Bytes row, Context context) {
+    Bytes end = RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
+    ask(new Table.Scan(leaderState.reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
+  }
+
+  /** The table shows only committed writes, so it is asked once they all are. */
+  private void ask(Table.Query query, Context context) {
+    leaderState.writePipeline.sendOnceDurable(context.self(Table.REPLICA), query);
+  }
+
+  private static VersionedValue cellOf(Disk.Row row) {
+    return ((ShardRow.Data) row.value()).cell();
+  }
+}

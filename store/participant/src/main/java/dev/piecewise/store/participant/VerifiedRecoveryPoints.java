@@ -1,0 +1,233 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The origins that other shards have {@linkplain RecoveryPointCheck vouched} for, and the messages
+ * that wait for that. A leader acts on a citation only if its origin was vouched for in this reign,
+ * and since the last canvass about its shard. A canvass in turn waits for the leader. So either the
+ * canvass hears of a citation, or the leader hears that the cited shard has begun anew.
+ *
+ * <p>Nothing here is stored, and it repeats no request by itself. A message that is lost or dropped
+ * is sent again or asked for, and then has its request repeated.
+ */
+final class VerifiedRecoveryPoints {
+  /** The subject of all of a split's messages. Only the latest from each shard is kept. */
+  private static final String SPLIT = "split";
+
+  private final LeaderState leaderState;
+  private final int patience;
+  private final Map<Integer, LogDependency> origins = new TreeMap<>();
+
+  /** Each message waits under one of the shards that it needs to hear from. */
+  private final Map<Integer, Queue> queues = new TreeMap<>();
+
+  /** For each shard that a vote has had asked in vain so far, the patrols that votes still wait. */
+  private final Map<Integer, Integer> expected = new TreeMap<>();
+
+  private long requests;
+
+  /** The last request from before a canvass. */
+  private long doubted;
+
+  private record Held(Object message, LogDependency origin) {}
+
+  private static final class Queue {
+    /** By subject, so that repeats take no room. */
+    final Map<Object, Held> held = new LinkedHashMap<>();
+
+    long lastRequest;
+    int patrolsLeft;
+  }
+
+  VerifiedRecoveryPoints(LeaderState leaderState, ParticipantSettings participantSettings) {
+    this.leaderState = leaderState;
+    patience = participantSettings.patience().beforeResolving();
+  }
+
+  /** Asks ahead for what the decision on this attempt will need. */
+  void expectFellowsOf(PendingRequest pendingRequest, Context context) {
+    if (!leaderState.writePipeline.isCitable()) {
+      return;
+    }
+    var unheard = new ArrayList<ShardMap.Owner>(0);
+    for (int slot : pendingRequest.slots) {
+      ShardMap.Owner fellow = leaderState.slotOwnership.map().ownerOf(slot);
+      if (fellow.shard() != leaderState.shard
+          && !origins.containsKey(fellow.shard())
+          && expected.putIfAbsent(fellow.shard(), patience) == null) {
+        unheard.add(fellow);
+      }
+    }
+    if (!unheard.isEmpty()) {
+      request(unheard, false, context);
+    }
+  }
+
+  /**
+   * Whether a vote should wait a little for that. Else a fellow that failed just after the commit
+   * would keep its keys locked here.
+   */
+  boolean delays(PendingRequest pendingRequest) {
+    return !expected.isEmpty()
+        && pendingRequest.slots.stream()
+            .anyMatch(
+                slot ->
+                    expected.getOrDefault(leaderState.slotOwnership.map().ownerOf(slot).shard(), 0)
+                        > 0);
+  }
+
+  /** Whether a vote or decision may be acted on now. If not, {@link #heard} may return it. */
+  boolean admits(Object subject, Object message, List<LogDependency> cited, Context context) {
+    var unheard = new ArrayList<LogDependency>(0);
+    for (LogDependency place : cited) {
+      if (!isVouchedFor(place)) {
+        if (place.shard() == leaderState.shard) {
+          // This shard may have lost that vote, and cast another since.
+          context.mark("dropped a citation of another origin");
+          return false;
+        }
+        unheard.add(place);
+      }
+    }
+    if (unheard.isEmpty()) {
+      return true;
+    }
+    Queue queue = hold(subject, message, unheard.getLast());
+    if (queue.lastRequest <= doubted || queue.patrolsLeft == 0) {
+      request(queue, ownersOf(unheard), context);
+    }
+    return false;
+  }
+
+  /** The same for a message of a split, whose sender may be in no map. */
+  boolean admits(SplitTransfer.WithDependencies message, Context context) {
+    LogDependency place = message.cited().getFirst();
+    if (isVouchedFor(place)) {
+      return true;
+    }
+    var sender = new ShardMap.Owner(place.shard(), List.of(message.sender()), ShardMap.FOUNDING);
+    request(hold(SPLIT, message, place), List.of(sender), context);
+    return false;
+  }
+
+  /** Returns the messages that may now be offered again. Those of another origin are dropped. */
+  List<Object> heard(RecoveryPointCheck.Verified news, Context context) {
+    RecoveryPointCheck.RequestId requestId = news.name();
+    if (requestId.incarnation() != context.incarnation()
+        || requestId.reign() != leaderState.reign
+        || requestId.number() <= doubted) {
+      return List.of();
+    }
+    leaderState.deferredVoteReplies.stir();
+    var released = new ArrayList<>();
+    for (LogDependency origin : news.origins()) {
+      origins.put(origin.shard(), origin);
+      expected.remove(origin.shard());
+      Queue queue = queues.remove(origin.shard());
+      for (Held held : queue == null ? List.<Held>of() : queue.held.values()) {
+        if (held.origin().equals(origin)) {
+          released.add(held.message());
+        } else {
+          context.mark("dropped a citation of another origin");
+        }
+      }
+    }
+    return released;
+  }
+
+  void doubt(int shard) {
+    origins.remove(shard);
+    doubted = requests;
+  }
+
+  void doubtAll() {
+    origins.clear();
+    doubted = requests;
+  }
+
+  void patrol(Set<AttemptId> undecided) {
+    if (expected.containsValue(1)) {
+      leaderState.deferredVoteReplies.stir();
+    }
+    expected.replaceAll((_, patrols) -> Math.max(0, patrols - 1));
+    for (Queue queue : queues.values()) {
+      queue.patrolsLeft = Math.max(0, queue.patrolsLeft - 1);
+      queue.held.keySet().removeIf(subject -> isSettled(subject, undecided));
+    }
+    queues.values().removeIf(queue -> queue.held.isEmpty());
+  }
+
+  private static boolean isSettled(Object subject, Set<AttemptId> undecided) {
+    return switch (subject) {
+      case AttemptId attemptId -> !undecided.contains(attemptId);
+      case PeerShard.VoteReport stance -> !undecided.contains(stance.attempt());
+      default -> false;
+    };
+  }
+
+  private boolean isVouchedFor(LogDependency place) {
+    return place
+        .origin()
+        .equals(
+            place.shard() == leaderState.shard
+                ? leaderState.writePipeline.origin()
+                : origins.get(place.shard()));
+  }
+
+  private Queue hold(Object subject, Object message, LogDependency awaited) {
+    Queue queue = queues.computeIfAbsent(awaited.shard(), _ -> new Queue());
+    queue.held.put(subject, new Held(message, awaited.origin()));
+    return queue;
+  }
+
+  private void request(Queue queue, List<ShardMap.Owner> shards, Context context) {
+    boolean isRepeat =
+        queue.lastRequest > doubted
+            || shards.stream().anyMatch(it -> expected.containsKey(it.shard()));
+    request(shards, isRepeat, context);
+    queue.lastRequest = requests;
+    queue.patrolsLeft = patience;
+  }
+
+  /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
+  private void request(List<ShardMap.Owner> shards, boolean isRepeat, Context context) {
+    int self = context.self().node();
+    var requestId =
+        new RecoveryPointCheck.RequestId(context.incarnation(), leaderState.reign, ++requests);
+    var request =
+        new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD));
+    context.send(RecoveryPointCheck.NOTARY.at(self), request);
+    if (isRepeat) {
+      leaderState.slotOwnership.map().rangesOf(leaderState.shard).stream()
+          .flatMap(range -> range.owner().nodes().stream())
+          .filter(node -> node != self)
+          .forEach(node -> context.send(RecoveryPointCheck.NOTARY.at(node), request));
+    }
+  }
+
+  /** One that the map lacks is left out. Asking for its vote brings its route. */
+  private List<ShardMap.Owner> ownersOf(List<LogDependency> places) {
+    var wanted = new HashSet<Integer>();
+    places.forEach(place -> wanted.add(place.shard()));
+    var owners = new ArrayList<ShardMap.Owner>();
+    for (ShardMap.Range range : leaderState.slotOwnership.map().ranges()) {
+      if (wanted.remove(range.owner().shard())) {
+        owners.add(range.owner());
+      }
+    }
+    return owners;
+  }
+}

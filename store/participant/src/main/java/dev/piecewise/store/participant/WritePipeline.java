@@ -1,0 +1,334 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.SizeEstimates;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A reign's writes, and the messages that wait for them. A leader may be deposed without knowing
+ * it, and then its last writes never happened. So nothing leaves until all the writes before it are
+ * committed, and no answer about the present leaves until the reign is known to have lasted.
+ */
+final class WritePipeline {
+  private final long reign;
+  private final int batchBytes;
+  private final Deque<Round> sent = new ArrayDeque<>();
+  private final Deque<Answer> answers = new ArrayDeque<>();
+  private Round open = new Round();
+  private long writesSent;
+  private long writesDone;
+  private long confirmsSent;
+  private long confirmsDone;
+  private int letters;
+
+  /** The last write whose loss would make a read's answer wrong. */
+  private long writeForReads;
+
+  private long confirmForReads;
+
+  private long bytes;
+
+  /** Where the reign's writes begin in the log, or null if nobody cites this shard. */
+  private LogDependency start;
+
+  /** What the next write depends on, by shard. */
+  private final Map<Integer, LogDependency> cited = new TreeMap<>();
+
+  /** What the whole table depends on, and so does a child that takes some of its rows. */
+  private final Map<Integer, LogDependency> everCited = new TreeMap<>();
+
+  /** A change to one of these rows is marked in the same write: see {@link SplitCheckpoint}. */
+  private List<RowKeys.Range> marked = List.of();
+
+  private record Letter<M>(Ref<M> to, M message) {
+    void send(Context context) {
+      context.send(to, message);
+    }
+  }
+
+  /** A read's answer, with the write and the confirmation that it waits for. */
+  private record Answer(Letter<?> letter, int bytes, long write, long confirm) {}
+
+  /** One trip to the table, with what is sent after it. */
+  private static final class Round {
+    /** Only the last change to each row: a hot key is written once for many attempts. */
+    final Map<Bytes, Disk.Change> changes = new LinkedHashMap<>();
+
+    final List<Letter<?>> letters = new ArrayList<>();
+    boolean needsProof;
+    boolean hurried;
+    long bytes;
+    long write;
+    long confirm;
+  }
+
+  WritePipeline(long reign, int batchBytes) {
+    this.reign = reign;
+    this.batchBytes = batchBytes;
+  }
+
+  void put(Bytes row, ShardRow value) {
+    change(new Disk.Put(row, value));
+  }
+
+  void delete(Bytes row) {
+    change(new Disk.Delete(row));
+  }
+
+  /** Deletes a range of rows, which must not be written again before the next {@link #flush}. */
+  void deleteRange(Bytes from, Bytes to) {
+    change(new Disk.DeleteRange(from, to));
+  }
+
+  void change(Disk.Change change) {
+    open.changes.put(RowKeys.of(change), change);
+    weigh(SizeEstimates.of(change));
+    markIfWatched(change);
+  }
+
+  /** It holds for the changes that are yet to be committed, too. */
+  void markChangesTo(List<RowKeys.Range> rows) {
+    List<RowKeys.Range> before = marked;
+    marked = rows;
+    uncommitted().stream()
+        .filter(change -> !RowKeys.isIn(before, RowKeys.of(change)))
+        .forEach(this::markIfWatched);
+  }
+
+  private void markIfWatched(Disk.Change change) {
+    if (RowKeys.isIn(marked, RowKeys.of(change)) && !(change instanceof Disk.DeleteRange)) {
+      put(RowKeys.markOf(RowKeys.of(change)), new ShardRow.DirtyMarker(SizeEstimates.of(change)));
+    }
+  }
+
+  void begins(Table.LeadershipStart leadershipStart) {
+    start = leadershipStart.place();
+    leadershipStart.cited().forEach(place -> everCited.put(place.shard(), place));
+  }
+
+  /** Notes that the changes from now on may depend on this. */
+  void cite(LogDependency place) {
+    if (start == null || place.shard() != start.shard()) {
+      cited.merge(place.shard(), place, LogDependency::orLater);
+      everCited.merge(place.shard(), place, LogDependency::orLater);
+    }
+  }
+
+  boolean isCitable() {
+    return start != null;
+  }
+
+  LogDependency origin() {
+    return start.origin();
+  }
+
+  boolean citesMoreThan(LogExtent end) {
+    return everCited.containsKey(end.shard()) && end.lacks(everCited.get(end.shard()));
+  }
+
+  /** Sends a message that is durable now. If another shard may act on it, it says where. */
+  @SuppressWarnings("unchecked") // Each wrapper is of the same interface as what it wraps.
+  <M> void sendCitably(Ref<M> to, M message, Context context) {
+    Object citable =
+        switch (message) {
+          case Object _ when start == null -> message;
+          case Shard.Voted it -> new Shard.VotedWithPosition(it, start.after(writesDone));
+          case PeerShard.VoteReport it ->
+              new PeerShard.VoteReportWithPosition(it, start.after(writesDone));
+          case SplitTransfer.SplitChunk it when it.last() ->
+              new SplitTransfer.WithDependencies(
+                  it,
+                  Stream.concat(Stream.of(start.after(writesDone)), everCited.values().stream())
+                      .toList());
+          case SplitTransfer.ChunkAck it ->
+              new SplitTransfer.WithDependencies(it, List.of(start.after(writesDone)));
+          default -> message;
+        };
+    context.send(to, (M) citable);
+  }
+
+  /** The changes that the table has yet to acknowledge, in order. */
+  List<Disk.Change> uncommitted() {
+    var changes = new ArrayList<Disk.Change>();
+    for (Round round : sent) {
+      if (round.write > writesDone) {
+        changes.addAll(round.changes.values());
+      }
+    }
+    changes.addAll(open.changes.values());
+    return changes;
+  }
+
+  /** Whether this message is still waiting to leave. */
+  boolean isHolding(Object message) {
+    return Stream.concat(sent.stream(), Stream.of(open))
+        .flatMap(round -> round.letters.stream())
+        .anyMatch(letter -> letter.message().equals(message));
+  }
+
+  /** The number of the write that takes the changes made now. */
+  long nextWrite() {
+    return writesSent + 1;
+  }
+
+  /** For a message that is true for ever once the changes so far are committed, such as a vote. */
+  <M> void sendOnceDurable(Ref<M> to, M message) {
+    open.letters.add(new Letter<>(to, message));
+    letters++;
+    if (message instanceof Shard.Voted voted) {
+      weigh(voted.vote().resultBytes());
+    }
+  }
+
+  /** For a message that tells how things are now, which a deposed leader cannot know. */
+  <M> void sendOnceConfirmed(Ref<M> to, M message) {
+    open.needsProof = true;
+    sendOnceDurable(to, message);
+  }
+
+  /**
+   * For a read of rows. It need not wait for the votes that it has passed, nor for the decisions
+   * that it shows, which any later leader would find again. So it seldom waits for a sync.
+   */
+  void answerRead(Ref<Shard.Reply> to, Shard.Voted answer) {
+    boolean provedByWrite = writeForReads > writesSent;
+    open.hurried |= provedByWrite;
+    int weight = answer.vote().resultBytes();
+    long confirm = provedByWrite ? 0 : confirmsSent + 1;
+    answers.add(new Answer(new Letter<>(to, answer), weight, writeForReads, confirm));
+    confirmForReads = Math.max(confirmForReads, confirm);
+    bytes += weight;
+  }
+
+  /** Notes that the changes so far show in reads, and would be lost with this reign. */
+  void keepReadsBehind() {
+    writeForReads = hasUnsentChanges() ? nextWrite() : writesSent;
+  }
+
+  boolean owesConfirm() {
+    return confirmForReads > confirmsSent;
+  }
+
+  void confirmReads(Context context) {
+    if (owesConfirm()) {
+      context.send(context.self(Table.REPLICA), new Table.ConfirmLeadership(reign, ++confirmsSent));
+    }
+  }
+
+  /** Notes that someone waits for the changes so far, with results of this weight. */
+  void hurry(int resultBytes) {
+    weigh(resultBytes);
+    open.hurried = true;
+  }
+
+  /** Whether someone waits for the next round. Changes alone can wait for company. */
+  boolean isUrgent() {
+    return open.hurried || !open.letters.isEmpty();
+  }
+
+  boolean awaitsWrite() {
+    return writesDone < writesSent;
+  }
+
+  boolean hasUnsentChanges() {
+    return !open.changes.isEmpty();
+  }
+
+  int heldMessages() {
+    return letters + answers.size();
+  }
+
+  long heldBytes() {
+    return bytes;
+  }
+
+  /** Marks a point where a write may end: changes between two such points land together. */
+  void endOfStep(Context context) {
+    if (open.bytes >= batchBytes) {
+      flush(context);
+    }
+  }
+
+  void flush(Context context) {
+    Ref<Table.Request> table = context.self(Table.REPLICA);
+    if (hasUnsentChanges()) {
+      if (!cited.isEmpty()) {
+        context.send(table, new Table.DependOn(reign, List.copyOf(cited.values())));
+        cited.clear();
+      }
+      // A committed write proves the reign just as well as a confirmation.
+      context.send(table, new Table.Write(reign, ++writesSent, List.copyOf(open.changes.values())));
+      open.write = writesSent;
+    } else if (open.needsProof) {
+      context.send(table, new Table.ConfirmLeadership(reign, ++confirmsSent));
+      open.confirm = confirmsSent;
+    }
+    sent.add(open);
+    open = new Round();
+    release(context);
+  }
+
+  /** Returns the changes of the write that is now committed, by row. */
+  Map<Bytes, Disk.Change> written(long number, Context context) {
+    Require.ofSender(number == writesDone + 1, "writes are acknowledged in order");
+    writesDone = number;
+    for (Round round : sent) {
+      if (round.write == number) {
+        release(context);
+        return round.changes;
+      }
+    }
+    throw new UnexpectedInput("only writes that were sent are acknowledged");
+  }
+
+  void confirmed(long number, Context context) {
+    confirmsDone = Math.max(confirmsDone, number);
+    release(context);
+  }
+
+  private void weigh(int moreBytes) {
+    open.bytes += moreBytes;
+    bytes += moreBytes;
+  }
+
+  private void release(Context context) {
+    while (!sent.isEmpty() && isDone(sent.getFirst())) {
+      Round round = sent.removeFirst();
+      round.letters.forEach(letter -> send(letter, context));
+      letters -= round.letters.size();
+      bytes -= round.bytes;
+    }
+    while (!answers.isEmpty()
+        && answers.getFirst().write() <= writesDone
+        && answers.getFirst().confirm() <= confirmsDone) {
+      Answer answer = answers.removeFirst();
+      answer.letter().send(context);
+      bytes -= answer.bytes();
+    }
+  }
+
+  private <M> void send(Letter<M> letter, Context context) {
+    sendCitably(letter.to(), letter.message(), context);
+  }
+
+  private boolean isDone(Round round) {
+    return round.write <= writesDone && round.confirm <= confirmsDone;
+  }
+}

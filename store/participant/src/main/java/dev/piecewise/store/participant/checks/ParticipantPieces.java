@@ -1,0 +1,163 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.ShardPieces;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.table.model.TableContents;
+import dev.piecewise.store.contracts.table.model.TablePieces;
+import dev.piecewise.store.participant.ClockPoll;
+import dev.piecewise.store.participant.FollowerRelay;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.ParticipantSettings;
+import dev.piecewise.store.participant.SplitTransfer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The real participant as a piece, with settings small enough for a search to run into. */
+public final class ParticipantPieces {
+  /** Searches fire timers at any time. Once faults stop, this is in scale with the log's. */
+  private static final Duration ANY = Duration.ofMillis(250);
+
+  /** So a value of two letters is a large one. */
+  private static final int INLINE_BYTES = 1;
+
+  static final int GENERATIONS_KEPT = 1;
+
+  /** The fewest states: no limit is met, and no advice is given unasked. */
+  public static final ParticipantSettings PLAIN = plain(64);
+
+  /** A handful of requests meets every limit. */
+  public static final ParticipantSettings TIGHT =
+      new ParticipantSettings(
+          new ParticipantSettings.Limits(8, 1 << 20, 2, 200, 1, 1, INLINE_BYTES, 1),
+          new ParticipantSettings.Patience(ANY, 2, 2, 6),
+          new ParticipantSettings.Copying(2, 200, 400, 1, Duration.ZERO, ANY),
+          ANY,
+          Optional.empty());
+
+  /** A copy takes several pages, but slots can be given up with any amount of work in hand. */
+  public static final ParticipantSettings ROOMY =
+      new ParticipantSettings(
+          PLAIN.limits(),
+          TIGHT.patience(),
+          new ParticipantSettings.Copying(3, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
+          ANY,
+          Optional.empty());
+
+  /** A few values use up its memory, and a copy pauses between pages. */
+  static final ParticipantSettings FRUGAL =
+      new ParticipantSettings(
+          new ParticipantSettings.Limits(8, 150, 2, 200, 1, 1, INLINE_BYTES, 1 << 20),
+          TIGHT.patience(),
+          new ParticipantSettings.Copying(2, 200, 400, 1, ANY, ANY),
+          ANY,
+          Optional.empty());
+
+  private ParticipantPieces() {}
+
+  /** Plain settings with room for only so many requests. */
+  public static ParticipantSettings plain(int requests) {
+    return new ParticipantSettings(
+        new ParticipantSettings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES, 1 << 20),
+        new ParticipantSettings.Patience(ANY, 1, 1, 2),
+        new ParticipantSettings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
+        ANY,
+        Optional.empty());
+  }
+
+  /** The same settings, with ids and deleted keys kept for one generation. */
+  public static ParticipantSettings aging(ParticipantSettings participantSettings) {
+    return new ParticipantSettings(
+        participantSettings.limits(),
+        participantSettings.patience(),
+        participantSettings.copying(),
+        participantSettings.forgettingPeriod(),
+        Optional.of(new ParticipantSettings.Retention(ANY, GENERATIONS_KEPT, ANY)),
+        participantSettings.upkeep());
+  }
+
+  /** The same settings, with timers of two steps, and thinning as soon as forgetting stalls. */
+  static ParticipantSettings withUpkeep(ParticipantSettings participantSettings) {
+    return new ParticipantSettings(
+        participantSettings.limits(),
+        participantSettings.patience(),
+        participantSettings.copying(),
+        participantSettings.forgettingPeriod(),
+        participantSettings.retention(),
+        Optional.of(new ParticipantSettings.Upkeep(ANY.dividedBy(2), 1)));
+  }
+
+  /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */
+  public static Piece real(ShardMap map, int shard, ParticipantSettings participantSettings) {
+    return real(map, map.rangesOf(shard).getFirst().owner(), participantSettings);
+  }
+
+  /** The same for a shard that need not be in the founding map. */
+  public static Piece real(
+      ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
+    return real(founding, shard, participantSettings, face -> !face.equals(Reconciliation.SHARD));
+  }
+
+  /** The same, with the interface that only an operator's reconciliation uses. */
+  static Piece reconciled(
+      ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
+    return real(founding, shard, participantSettings, _ -> true);
+  }
+
+  /** The models of a table cite nothing, so there is nothing to vouch for. */
+  private static Piece real(
+      ShardMap founding,
+      ShardMap.Owner shard,
+      ParticipantSettings participantSettings,
+      Predicate<Interface<?>> served) {
+    Interface<?>[] faces =
+        Participant.INTERFACES.stream()
+            .filter(served.and(face -> !face.equals(RecoveryPointCheck.SHARD)))
+            .toArray(Interface<?>[]::new);
+    Piece piece =
+        Piece.real("participant")
+            .bind(_ -> new Participant(founding, shard.shard(), participantSettings), faces);
+    for (int node : shard.nodes()) {
+      piece = piece.start(Shard.at(node, shard.shard()));
+    }
+    return piece;
+  }
+
+  /** A founding shard and its descendants, each on a model of its table. */
+  public static Piece lineage(ShardPieces.Recipe recipe, ParticipantSettings participantSettings) {
+    ShardMap map = recipe.map();
+    ShardMap.Range founder = map.rangesOf(recipe.shard()).getFirst();
+    var cells = new TreeMap<>(recipe.cells());
+    cells.keySet().removeIf(key -> !founder.slots().contains(Slots.of(key)));
+    Piece lineage =
+        onTable(
+            map, founder.owner(), participantSettings, TableContents.of(Participant.rowsOf(cells)));
+    for (ShardMap.Owner child : recipe.descendants()) {
+      lineage = lineage.and(onTable(map, child, participantSettings, TableContents.EMPTY));
+    }
+    return lineage.hide(
+        Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA, FollowerRelay.REPLICA);
+  }
+
+  /** What a model stands for: participants on a model of their table, with the same keys. */
+  static Piece standingFor(ShardPieces.Recipe model) {
+    return lineage(model, model.aging().lastGeneration() > 0 ? aging(PLAIN) : PLAIN);
+  }
+
+  private static Piece onTable(
+      ShardMap map,
+      ShardMap.Owner shard,
+      ParticipantSettings participantSettings,
+      TableContents rows) {
+    return real(map, shard, participantSettings)
+        .and(TablePieces.model(shard.name(), shard.nodes(), rows));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.piecewise.store.participant.checks;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
+import dev.piecewise.store.contracts.shard.model.AnyDirectory;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
+import dev.piecewise.store.contracts.shard.model.ShardPieces;
+import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.participant.ParticipantSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The shards of a check. Each replica has a node to itself, and so have the coordinators. */
+record ShardScenario(
+    ShardMap map, ParticipantSettings settings, ShardModel.Aging aging, SplitScenario descent) {
+  private static final int COORDINATORS_NODE = 99;
+  private static final int DIRECTORS_NODE = 98;
+
+  /** As many shards as there are numbers, each with that many replicas. */
+  static ShardScenario of(ParticipantSettings participantSettings, int... replicas) {
+    var nodes = new ArrayList<List<Integer>>();
+    for (int count : replicas) {
+      int first = 10 * nodes.size();
+      nodes.add(IntStream.range(first, first + count).boxed().toList());
+    }
+    return new ShardScenario(
+        ShardMap.even(nodes), participantSettings, ShardModel.Aging.NONE, SplitScenario.NONE);
+  }
+
+  /** The same while time passes, up to a generation. */
+  ShardScenario agingUpTo(int generation) {
+    return new ShardScenario(
+        map, ParticipantPieces.aging(settings), new ShardModel.Aging(1, generation), descent);
+  }
+
+  /**
+   * The same while the first shard is split at these slots, into children with so many replicas.
+   */
+  ShardScenario splitting(AnyDirectory.Habits habits, int replicas, int... cuts) {
+    return new ShardScenario(
+        map, settings, aging, SplitScenario.of(first(), habits, replicas, cuts));
+  }
+
+  /** The same with what keeps forgetting going through long faults. */
+  ShardScenario withUpkeep() {
+    var thinning = new ShardModel.Aging(aging.generationsKept(), aging.lastGeneration(), true);
+    return new ShardScenario(map, ParticipantPieces.withUpkeep(settings), thinning, descent);
+  }
+
+  /** The same while the first shard is also moved, twice. */
+  ShardScenario moving() {
+    return new ShardScenario(map, settings, aging, descent.moving(first()));
+  }
+
+  /** The first shard is real, and must refine the model that stands in for the others. */
+  Check refinement(String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
+    return refinement(
+        name, drivers(errands, habits), fellow -> model(fellow, ShardModel.Aging.NONE));
+  }
+
+  /**
+   * The same beside real shards, which have far fewer states than a model that may ask any time.
+   */
+  Check refinementBesideReal(
+      String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
+    return refinement(name, drivers(errands, habits), this::real);
+  }
+
+  /** The same for the last shard, which, unlike the first, forgets only as it is advised. */
+  Check refinementOfLast(String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
+    ShardMap.Owner last = map.owners().getLast();
+    Stream<Piece> others = map.owners().stream().filter(it -> !it.equals(last)).map(this::real);
+    return watched(name)
+        .of(real(last))
+        .refines(model(last, aging))
+        .within(others.reduce(drivers(errands, habits), Piece::and))
+        .faults(faults(List.of(last)));
+  }
+
+  /** Every shard is real. Progress is checked this way, since it cannot be assumed in a circle. */
+  Check allReal(String name, List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
+    Piece shards = map.owners().stream().map(this::real).reduce(Piece::and).orElseThrow();
+    return watched(name)
+        .of(ShardPieces.promising(shards, ShardWorkloads.OPENING))
+        .within(drivers(errands, habits))
+        .faults(faults(map.owners().stream().flatMap(it -> lineageOf(it).stream()).toList()));
+  }
+
+  private Check refinement(String name, Piece drivers, Function<ShardMap.Owner, Piece> fellow) {
+    return watched(name)
+        .of(real(first()))
+        .refines(model(first(), aging))
+        .within(map.owners().stream().skip(1).map(fellow).reduce(drivers, Piece::and))
+        .faults(faults(lineageOf(first())));
+  }
+
+  private Check watched(String name) {
+    Check check =
+        Check.named(name).invariant("nobody waits for nothing", ShardStates::nobodyWaitsForNothing);
+    var ownershipStates = new OwnershipStates(map);
+    return descent.changes().isEmpty()
+        ? check
+        : check
+            .invariant("each slot has one owner", ownershipStates::oneOwnerEach)
+            .invariant("nothing is left behind", ownershipStates::nothingIsLeftBehind)
+            .invariant("each shard knows how many keys it has", ownershipStates::keysAreCounted)
+            .invariant(
+                "a split that is off stays off", ownershipStates::noChildOwnsWhatWasCalledOff)
+            .invariant("no late order undoes a move", descent::noMoveIsUndone);
+  }
+
+  private Piece model(ShardMap.Owner founder, ShardModel.Aging time) {
+    return ShardPieces.model(
+        map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, time);
+  }
+
+  private Piece real(ShardMap.Owner founder) {
+    var recipe =
+        new ShardPieces.Recipe(
+            map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, aging);
+    return ParticipantPieces.lineage(recipe, settings);
+  }
+
+  private Piece drivers(List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {
+    Piece coordinators = ShardPieces.anyCoordinator(COORDINATORS_NODE, map, errands, habits);
+    return descent.changes().isEmpty()
+        ? coordinators
+        : coordinators.and(
+            ShardPieces.anyDirector(
+                DIRECTORS_NODE, map, descent.changes(), descent.habits(), List.of()));
+  }
+
+  private ShardMap.Owner first() {
+    return map.owners().getFirst();
+  }
+
+  private List<ShardMap.Owner> childrenOf(ShardMap.Owner founder) {
+    return founder.equals(first()) ? descent.children() : List.of();
+  }
+
+  private List<ShardMap.Owner> lineageOf(ShardMap.Owner founder) {
+    return Stream.concat(Stream.of(founder), childrenOf(founder).stream()).toList();
+  }
+
+  private static Faults faults(List<ShardMap.Owner> shards) {
+    return Faults.lossy()
+        .crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK)
+        .onNodes(shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new));
+  }
+}

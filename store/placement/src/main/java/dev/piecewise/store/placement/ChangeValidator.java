@@ -1,0 +1,296 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.ChangeOutcome.Reason;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterMember.Role;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Judges operators' requests, and begins the sound ones. */
+final class ChangeValidator {
+  private sealed interface Ruling {}
+
+  private record Ended(ChangeOutcome outcome) implements Ruling {}
+
+  /** It ends with a group's task or, with none, when its node is drained. */
+  private record Begun(Optional<Integer> group) implements Ruling {}
+
+  /** It is dropped without a trace, and its client will ask again. */
+  private record Later() implements Ruling {}
+
+  private static final Ruling DONE = new Ended(new ChangeOutcome.Done());
+
+  /** No cluster counts its children up to this id. */
+  private static final int FIRST_STAND_IN = 100_000_000;
+
+  private static final int LOTS = 800_000_000;
+
+  private final TopologyStore topologyStore;
+  private final NodeLiveness nodeLiveness;
+  private final TaskMonitor tasks;
+  private final SurplusReplicaHolders surplusReplicaHolders;
+  private final PlacementSettings settings;
+
+  ChangeValidator(
+      TopologyStore topologyStore,
+      NodeLiveness nodeLiveness,
+      TaskMonitor tasks,
+      SurplusReplicaHolders surplusReplicaHolders,
+      PlacementSettings settings) {
+    this.topologyStore = topologyStore;
+    this.nodeLiveness = nodeLiveness;
+    this.tasks = tasks;
+    this.surplusReplicaHolders = surplusReplicaHolders;
+    this.settings = settings;
+  }
+
+  /** Returns whether the request was new, and changed the chart. */
+  boolean take(Placement.Ask ask, Context context) {
+    if (topologyStore.repeat(ask) || !topologyStore.hasRoomForReceipt()) {
+      return false;
+    }
+    long before = chart().epoch();
+    switch (rule(ask.change(), context)) {
+      case Ended(ChangeOutcome changeOutcome) ->
+          topologyStore.file(ask, Optional.empty(), Optional.of(changeOutcome));
+      case Begun(Optional<Integer> group) -> topologyStore.file(ask, group, Optional.empty());
+      case Later() -> context.mark("request held up");
+    }
+    DrainTracker.endFinished(topologyStore);
+    return chart().epoch() > before;
+  }
+
+  private Ruling rule(TopologyChange topologyChange, Context context) {
+    if (topologyChange instanceof TopologyChange.OfShard it) {
+      boolean exists =
+          chart().group(it.shard()).flatMap(ReplicaGroup::share).isPresent()
+              || (it.shard() == ReplicaGroup.DIRECTORY
+                  && !(it instanceof TopologyChange.Split
+                      || it instanceof TopologyChange.SplitAgain));
+      if (!exists) {
+        return refusal(Reason.NO_SUCH_SHARD, it.shard());
+      } else if (chart().changing().contains(it.shard())) {
+        return new Later();
+      }
+    }
+    return switch (topologyChange) {
+      case TopologyChange.Split(int shard, Optional<Integer> at) ->
+          split(group(shard), at, Optional.empty());
+      case TopologyChange.SplitAgain(int shard, int at, int child) ->
+          split(group(shard), Optional.of(at), Optional.of(child));
+      case TopologyChange.Move(int shard, List<Integer> to) -> move(group(shard), to);
+      case TopologyChange.Unpin(int shard) -> pin(group(shard), false);
+      case TopologyChange.Drain(int node) -> assign(node, Role.DRAINED);
+      case TopologyChange.Undrain(int node) -> assign(node, Role.HOLDER);
+      case TopologyChange.Remove(int node) -> remove(node);
+      case TopologyChange.DeclareLost(var nodes, boolean regardless) ->
+          declareLost(nodes, regardless, context);
+      case TopologyChange.Join join -> join(join);
+    };
+  }
+
+  private Ruling split(
+      ReplicaGroup parent, Optional<Integer> asked, Optional<Integer> formerChild) {
+    for (ReplicaGroup shard : chart().shards()) {
+      ReplicaGroup.OwnedSlots ownedSlots = shard.share().orElseThrow();
+      if (ownedSlots.parent() == parent.id()
+          && asked.equals(Optional.of(ownedSlots.slots().first()))) {
+        return new Ended(new ChangeOutcome.Split(shard.id(), ownedSlots.slots().first()));
+      }
+    }
+    SlotRange slots = parent.share().orElseThrow().slots();
+    int at = asked.orElse(AutoSplitter.middleOf(slots));
+    if (!slots.canSplitAt(at)) {
+      return refusal(Reason.BAD_SLOT, at);
+    } else if (!nodeLiveness.mayAgree(parent.members())) {
+      return refusal(Reason.SHARD_DOWN, parent.id());
+    }
+    NodeLoads nodeLoads = loads();
+    Optional<List<Integer>> founders = nodeLoads.mend(parent.members(), nodeLoads.free()::contains);
+    if (founders.isEmpty() || founders.get().size() < nodeLoads.groupSize()) {
+      return refusal(Reason.TOO_FEW_NODES, nodeLoads.groupSize());
+    }
+    if (!founders.get().stream().allMatch(nodeLiveness::isUp)) {
+      // One that this leader has yet to hear may have the table of a forgotten child.
+      return new Later();
+    }
+    // A shard is split because it is busy, so the halves get different leaders.
+    var members = new ArrayList<>(founders.get());
+    Collections.rotate(members, -1);
+    members.sort(Comparator.comparing(nodeLoads::leadersOn));
+    int child =
+        formerChild
+            .filter(id -> chart().isFreeForChildOf(parent.id(), id))
+            .orElseGet(() -> newChildOf(parent.id(), formerChild.isPresent()));
+    return begin(
+        ReplicaGroup.unborn(child, members, new ReplicaGroup.Bootstrapping(parent.id(), at)));
+  }
+
+  /**
+   * The child of a lost split may have left a table that nobody remembers. So may one from after an
+   * earlier recovery that is itself forgotten, and so ids are then drawn by lot.
+   */
+  private int newChildOf(int parent, boolean standsIn) {
+    int counted = chart().nextChildOf(parent);
+    if (!topologyStore.mayHaveLostSplits() && !nodeLiveness.hasStrayTableOf(counted)) {
+      return counted;
+    }
+    long lot = ((topologyStore.draftEras().name() + chart().epoch()) * 0x9E3779B97F4A7C15L) >>> 32;
+    int first = standsIn ? FIRST_STAND_IN : Resharding.FIRST_UNRELATED_CHILD;
+    return chart().nextChildOf(parent, first + (int) (lot % LOTS));
+  }
+
+  private Ruling move(ReplicaGroup replicaGroup, List<Integer> to) {
+    for (int node : to) {
+      Role role = chart().member(node).map(ClusterMember::role).orElse(null);
+      if (role == null) {
+        return refusal(Reason.NO_SUCH_NODE, node);
+      } else if (role == Role.REMOVED) {
+        return refusal(Reason.NODE_REMOVED, node);
+      } else if (role != Role.HOLDER) {
+        return refusal(role == Role.DRAINED ? Reason.NODE_DRAINED : Reason.HOLDS_NO_SHARDS, node);
+      }
+    }
+    int size = loads().groupSize();
+    if (to.size() != size || to.stream().distinct().count() != size) {
+      return refusal(Reason.WRONG_COUNT, size);
+    } else if (replicaGroup.members().containsAll(to)) {
+      return pin(replicaGroup, true);
+    }
+    for (int node : to) {
+      ClusterMember clusterMember = chart().member(node).orElseThrow();
+      if (replicaGroup.id() == ReplicaGroup.DIRECTORY
+          && clusterMember.presence() != ClusterMember.Presence.STEADY) {
+        return refusal(Reason.WAS_ABSENT, node);
+      } else if (clusterMember.isAway()
+          || (replicaGroup.members().contains(node)
+              ? nodeLiveness.isDead(node)
+              : nodeLiveness.isDown(node))) {
+        return refusal(Reason.NODE_DOWN, node);
+      }
+    }
+    return nodeLiveness.mayAgree(replicaGroup.members())
+        ? begin(replicaGroup.aimedAt(to))
+        : refusal(Reason.SHARD_DOWN, replicaGroup.id());
+  }
+
+  private Ruling begin(ReplicaGroup withTask) {
+    if (tasks.active().size() >= settings.mostTasks()) {
+      return new Later();
+    }
+    topologyStore.put(withTask);
+    return new Begun(Optional.of(withTask.id()));
+  }
+
+  private Ruling pin(ReplicaGroup replicaGroup, boolean pinned) {
+    if (replicaGroup.pinned() != pinned) {
+      topologyStore.put(replicaGroup.settledOn(replicaGroup.members(), pinned));
+    }
+    return DONE;
+  }
+
+  private Ruling assign(int node, Role role) {
+    ClusterMember clusterMember = chart().member(node).orElse(null);
+    if (clusterMember == null) {
+      return refusal(Reason.NO_SUCH_NODE, node);
+    } else if (clusterMember.role() == Role.REMOVED && role == Role.HOLDER) {
+      return refusal(Reason.NODE_REMOVED, node);
+    } else if (clusterMember.role() == Role.REMOVED
+        || clusterMember.role() == Role.COORDINATOR_ONLY) {
+      return DONE;
+    }
+    if (clusterMember.role() != role) {
+      boolean holdsDirectory = group(ReplicaGroup.DIRECTORY).hosts().contains(node);
+      NodeLoads nodeLoads = holdsDirectory ? loads().forGroup(ReplicaGroup.DIRECTORY) : loads();
+      long others = nodeLoads.free().stream().filter(other -> other != node).count();
+      if (role == Role.DRAINED && others < nodeLoads.groupSize()) {
+        return refusal(Reason.TOO_FEW_NODES, nodeLoads.groupSize());
+      }
+      topologyStore.putMember(node, clusterMember.addresses(), role);
+    }
+    return role == Role.DRAINED ? new Begun(Optional.empty()) : DONE;
+  }
+
+  private Ruling remove(int node) {
+    ClusterMember clusterMember = chart().member(node).orElse(null);
+    if (clusterMember == null) {
+      return refusal(Reason.NO_SUCH_NODE, node);
+    } else if (clusterMember.role() == Role.REMOVED) {
+      return DONE;
+    } else if (clusterMember.role() == Role.HOLDER || chart().hasReplicasOn(node)) {
+      return refusal(Reason.NOT_DRAINED, node);
+    }
+    topologyStore.putMember(node, clusterMember.addresses(), Role.REMOVED);
+    return DONE;
+  }
+
+  private Ruling declareLost(List<Integer> nodes, boolean regardless, Context context) {
+    for (int node : nodes) {
+      if (chart().member(node).isEmpty()) {
+        return refusal(Reason.NO_SUCH_NODE, node);
+      }
+    }
+    // A node that has just died is still taken for up, so the request waits and is not refused.
+    if (!regardless && !nodes.stream().allMatch(nodeLiveness::isDown)) {
+      return new Later();
+    }
+    // A survivor that has yet to report may keep the last copy of a shard.
+    if (chart().members().stream()
+        .map(ClusterMember::id)
+        .anyMatch(
+            node ->
+                !nodes.contains(node) && !nodeLiveness.isUp(node) && !nodeLiveness.isDown(node))) {
+      return new Later();
+    }
+    topologyStore.skipEpochs();
+    for (int node : chart().remaining(nodes)) {
+      topologyStore.putMember(node, chart().member(node).orElseThrow().addresses(), Role.REMOVED);
+    }
+    surplusReplicaHolders.recall(nodeLiveness::isUp, context);
+    ReplicaGroup directory = group(ReplicaGroup.DIRECTORY);
+    if (regardless && nodes.isEmpty() && directory.task().isEmpty()) {
+      topologyStore.put(directory.aimedAt(chart().remaining(directory.members())));
+    }
+    return DONE;
+  }
+
+  private Ruling join(TopologyChange.Join join) {
+    for (ClusterMember clusterMember : chart().members()) {
+      if (clusterMember.role() != Role.REMOVED
+          && clusterMember.addresses().peer().equals(join.addresses().peer())) {
+        return new Ended(new ChangeOutcome.Joined(clusterMember.id()));
+      }
+    }
+    int id = chart().members().size();
+    Role role = join.holdsShards() ? Role.HOLDER : Role.COORDINATOR_ONLY;
+    topologyStore.putMember(id, join.addresses(), role);
+    return new Ended(new ChangeOutcome.Joined(id));
+  }
+
+  private NodeLoads loads() {
+    return new NodeLoads(chart(), node -> !nodeLiveness.isDown(node), settings.replicas());
+  }
+
+  private ReplicaGroup group(int id) {
+    return chart().group(id).orElseThrow();
+  }
+
+  private Topology chart() {
+    return topologyStore.draft();
+  }
+
+  private static Ruling refusal(Reason reason, int subject) {
+    return new Ended(new ChangeOutcome.Refused(reason, subject));
+  }
+}

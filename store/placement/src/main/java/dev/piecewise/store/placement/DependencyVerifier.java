@@ -1,0 +1,98 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Asks other shards about the {@link LogDependency citations} of a node's restarted replicas. Each
+ * of those may cite every shard, so one question serves them all, and a round has a few for each
+ * shard however many replicas wait.
+ */
+final class DependencyVerifier {
+  private static final long SHORTEST_PAUSE_MILLIS = 100;
+  private static final long LONGEST_PAUSE_MILLIS = 800;
+
+  record Round() {}
+
+  /** What each group waits for. */
+  private final TreeMap<Integer, List<LogDependency>> awaited = new TreeMap<>();
+
+  /** The answers since the last round, by shard. */
+  private final TreeMap<Integer, List<LogDependency>> held = new TreeMap<>();
+
+  /** That of the timer, or 0 if none is set. */
+  private long pauseMillis;
+
+  void await(int group, List<LogDependency> cited, Context context) {
+    awaited.put(group, cited);
+    if (pauseMillis != SHORTEST_PAUSE_MILLIS) {
+      pause(SHORTEST_PAUSE_MILLIS, context);
+    }
+  }
+
+  void forget(int group) {
+    awaited.remove(group);
+  }
+
+  void hear(LogDependency place, int node, Topology topology) {
+    if (pauseMillis != 0 && hostsOf(place.shard(), topology).contains(node)) {
+      held.computeIfAbsent(place.shard(), _ -> new ArrayList<>()).add(place);
+    }
+  }
+
+  /** Passes on what the answers show, and asks about the rest. */
+  void round(Topology topology, Context context) {
+    awaited.replaceAll((group, cited) -> passOn(group, cited, context));
+    awaited.values().removeIf(List::isEmpty);
+    held.clear();
+    awaited.values().stream()
+        .flatMap(List::stream)
+        .map(LogDependency::origin)
+        .distinct()
+        .forEach(origin -> ask(origin, topology, context));
+    if (awaited.isEmpty()) {
+      pauseMillis = 0;
+    } else {
+      pause(Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS), context);
+    }
+  }
+
+  /** Returns what the group still waits for. */
+  private List<LogDependency> passOn(int group, List<LogDependency> cited, Context context) {
+    List<LogDependency> shown = cited.stream().filter(this::isHeld).toList();
+    if (shown.isEmpty()) {
+      return cited;
+    }
+    context.send(
+        Log.REPLICA.at(context.self().node(), ReplicaGroup.nameOf(group)),
+        new Log.DependenciesVerified(shown));
+    return cited.stream().filter(it -> !isHeld(it)).toList();
+  }
+
+  private boolean isHeld(LogDependency cited) {
+    return held.getOrDefault(cited.shard(), List.of()).stream().anyMatch(it -> it.covers(cited));
+  }
+
+  private static void ask(LogDependency origin, Topology topology, Context context) {
+    var question = new DirectoryProtocol.VerifyDependency(origin, context.self().node());
+    hostsOf(origin.shard(), topology)
+        .forEach(node -> context.send(DirectoryProtocol.HOST.at(node), question));
+  }
+
+  /** The newcomers of a move too: it may have ended in the log, and not yet in the topology. */
+  private static List<Integer> hostsOf(int shard, Topology topology) {
+    return topology.remaining(topology.group(shard).map(ReplicaGroup::hosts).orElse(List.of()));
+  }
+
+  private void pause(long millis, Context context) {
+    pauseMillis = millis;
+    context.setTimer(new Round(), Duration.ofMillis(millis));
+  }
+}

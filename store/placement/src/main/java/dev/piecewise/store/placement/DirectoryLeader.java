@@ -1,0 +1,268 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.Resharding;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The directory while it leads. Decisions are made on the register's draft, and nothing leaves this
+ * node that is not committed. So a deposed leader only repeats what is true, or was.
+ */
+final class DirectoryLeader {
+  enum Reminder {
+    TICK,
+    RESEND
+  }
+
+  /** A host that waits to hear that the chart is fresh, and the confirmation that will show it. */
+  private record Doubt(long incarnation, long known, long confirmation) {}
+
+  private final PlacementSettings settings;
+  private final TopologyStore topologyStore;
+  private final NodeLiveness nodeLiveness;
+  private final TaskMonitor tasks;
+  private final SurplusReplicaHolders surplusReplicaHolders;
+  private final ChangeValidator changeValidator;
+  private final ReshardingExecutor reshardingExecutor;
+  private final MovePlanner movePlanner;
+  private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
+
+  /** The nodes that have shown this reign no chart beyond its own. */
+  private final TreeSet<Integer> inStep = new TreeSet<>();
+
+  /**
+   * Until it knows as much as its own host, it changes nothing: its log may have lost its end, and
+   * a forced recovery has then waited until every host has what was lost.
+   */
+  private boolean abreast;
+
+  DirectoryLeader(TopologyStore topologyStore, PlacementSettings settings) {
+    this.settings = settings;
+    this.topologyStore = topologyStore;
+    nodeLiveness = new NodeLiveness(topologyStore, settings.patience());
+    tasks = new TaskMonitor(topologyStore, nodeLiveness, settings.patience());
+    surplusReplicaHolders = new SurplusReplicaHolders(topologyStore);
+    changeValidator =
+        new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
+    reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
+    movePlanner = new MovePlanner(topologyStore, nodeLiveness, tasks, settings);
+  }
+
+  void begin(Context context) {
+    announce(topologyStore.committed().epoch(), context);
+    context.setTimer(Reminder.TICK, settings.tick());
+  }
+
+  void take(Placement.Ask ask, Context context) {
+    if (mayChange() && changeValidator.take(ask, context)) {
+      movePlanner.heed(ask.change());
+      movePlanner.plan(context);
+    }
+    topologyStore.flush(context);
+  }
+
+  void hear(DirectoryProtocol.Heartbeat heartbeat, Context context) {
+    tell(heartbeat.node(), heartbeat.known(), Optional.empty(), context);
+    ClusterMember clusterMember = topologyStore.draft().member(heartbeat.node()).orElse(null);
+    if (clusterMember == null || clusterMember.role() == ClusterMember.Role.REMOVED) {
+      return;
+    }
+    // A host with a later chart may be ready for the epochs of another history.
+    boolean isAhead = heartbeat.known() > topologyStore.draft().epoch();
+    long ready = isAhead ? Topology.NONE.epoch() : heartbeat.ready();
+    boolean readier =
+        nodeLiveness.hear(heartbeat.node(), isAhead ? ready : heartbeat.known(), ready);
+    if (!isAhead) {
+      inStep.add(heartbeat.node());
+    }
+    if (!abreast && inStep.contains(context.self().node())) {
+      abreast = true;
+      order(context);
+    }
+    heartbeat
+        .unsure()
+        .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
+    surplusReplicaHolders.hear(heartbeat, context);
+    if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
+      topologyStore.putMember(clusterMember.id(), heartbeat.addresses(), clusterMember.role());
+      topologyStore.flush(context);
+    }
+    if (readier && abreast) {
+      reshardingExecutor.orderFor(heartbeat.node(), context);
+    }
+  }
+
+  /** Any node that was absent had no later chart than the directory's nodes have now. */
+  void beginEraIfDue(List<RecoveryPoint> origins, Context context) {
+    Topology topology = topologyStore.draft();
+    TopologyTimelines topologyTimelines = topologyStore.draftEras().naming(origins, topology);
+    if (!topologyTimelines.equals(topologyStore.draftEras())
+        && mayChange()
+        && topology.members().stream()
+            .filter(
+                it ->
+                    it.role() == ClusterMember.Role.HOLDER
+                        || it.role() == ClusterMember.Role.DRAINED)
+            .allMatch(it -> it.isAway() || inStep.contains(it.id()))) {
+      context.mark("era begun");
+      topologyStore.put(topologyTimelines);
+      topologyStore.flush(context);
+    }
+  }
+
+  void hear(DirectoryProtocol.StrayTables strays) {
+    nodeLiveness.noteTablesOf(strays.groups());
+  }
+
+  void hear(DirectoryProtocol.ReachabilityProbe reachabilityProbe) {
+    tasks.hear(reachabilityProbe);
+  }
+
+  void hear(Resharding.Report report, Context context) {
+    if (report instanceof Resharding.SizeReport answer) {
+      tasks.hear(answer, context);
+      surplusReplicaHolders.hear(answer, context);
+    }
+    if (abreast && reshardingExecutor.hear(report, context)) {
+      movePlanner.plan(context);
+    }
+    topologyStore.flush(context);
+  }
+
+  /**
+   * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
+   * lost its end, in a forced recovery. Then it must not go on from the old chart, or hosts would
+   * erase the shards that have moved since. But a host that lacks the present era has nothing to
+   * add. It is sent the whole chart, with the proof that it needs to give up its own.
+   */
+  void recall(DirectoryProtocol.FullTopology host, Context context) {
+    Topology topology = host.chart();
+    TopologyTimelines topologyTimelines = topologyStore.draftEras();
+    if (!topologyTimelines.yieldsTo(host.eras(), topology)) {
+      doubt(host.node(), host.incarnation(), Topology.NONE.epoch(), context);
+    } else if (topology.epoch() >= topologyStore.draft().epoch()
+        && topology.descendsFrom(topologyStore.draft())) {
+      if (topology.epoch() > topologyStore.draft().epoch()) {
+        context.mark("chart recalled");
+        topologyStore.restore(topology);
+      }
+      topologyStore.put(host.eras());
+      topologyStore.flush(context);
+    }
+  }
+
+  /** The directory's own log has made the move of this epoch. */
+  void moved(long epoch, Context context) {
+    if (abreast) {
+      reshardingExecutor.directoryMoved(epoch, context);
+      topologyStore.flush(context);
+    }
+  }
+
+  void written(Context context) {
+    long before = topologyStore.committed().epoch();
+    TopologyTimelines erasBefore = topologyStore.committedEras();
+    List<DirectoryProtocol.ForwardedReply> answers = topologyStore.written();
+    if (topologyStore.committed().epoch() > before
+        || !topologyStore.committedEras().equals(erasBefore)) {
+      announce(before, context);
+      order(context);
+    }
+    answers.forEach(answer -> TopologyStore.send(answer, context));
+  }
+
+  void confirmed(long number, Context context) {
+    for (int node : List.copyOf(doubts.keySet())) {
+      Doubt doubt = doubts.get(node);
+      if (doubt.confirmation() <= number) {
+        doubts.remove(node);
+        tell(node, doubt.known(), Optional.of(doubt.incarnation()), context);
+      }
+    }
+  }
+
+  void remind(Reminder reminder, Context context) {
+    switch (reminder) {
+      case RESEND -> order(context);
+      case TICK -> {
+        nodeLiveness.tick(topologyStore.draft().members().size());
+        movePlanner.tick();
+        tasks.tick(context);
+        hailTheSilent(context);
+        if (mayChange()) {
+          reshardingExecutor.giveUpOnTheDead(context);
+          movePlanner.plan(context);
+          AbsentNodeTracker.review(topologyStore, nodeLiveness, settings, context);
+          topologyStore.flush(context);
+        }
+        context.setTimer(Reminder.TICK, settings.tick());
+      }
+    }
+  }
+
+  /** A node that has been away may know none of the nodes that now hold the directory. */
+  private void hailTheSilent(Context context) {
+    Topology topology = topologyStore.committed();
+    topology.members().stream()
+        .filter(
+            clusterMember ->
+                clusterMember.role() != ClusterMember.Role.REMOVED
+                    && nodeLiveness.hasMissedAReport(clusterMember.id()))
+        .forEach(
+            clusterMember -> tell(clusterMember.id(), topology.epoch(), Optional.empty(), context));
+  }
+
+  private boolean mayChange() {
+    return abreast && topologyStore.hasRoom();
+  }
+
+  private void order(Context context) {
+    if (abreast && reshardingExecutor.orderAll(context)) {
+      context.setTimer(Reminder.RESEND, settings.resend());
+    }
+  }
+
+  private void doubt(int node, long incarnation, long known, Context context) {
+    Doubt before = doubts.get(node);
+    if (before == null || before.incarnation() != incarnation) {
+      doubts.put(node, new Doubt(incarnation, known, topologyStore.confirm(context)));
+    } else if (known < before.known()) {
+      doubts.put(node, new Doubt(incarnation, known, before.confirmation()));
+    }
+  }
+
+  /** A removed node is told of its removal here, and by the hosts from then on. */
+  private void announce(long since, Context context) {
+    DirectoryProtocol.TopologyUpdate topologyUpdate = news(since, Optional.empty(), context);
+    topologyStore.committed().members().stream()
+        .filter(
+            clusterMember ->
+                clusterMember.role() != ClusterMember.Role.REMOVED || clusterMember.epoch() > since)
+        .forEach(
+            clusterMember ->
+                context.send(DirectoryProtocol.HOST.at(clusterMember.id()), topologyUpdate));
+  }
+
+  private void tell(int node, long since, Optional<Long> freshFor, Context context) {
+    context.send(DirectoryProtocol.HOST.at(node), news(since, freshFor, context));
+  }
+
+  private DirectoryProtocol.TopologyUpdate news(
+      long since, Optional<Long> freshFor, Context context) {
+    Topology topology = topologyStore.committed();
+    Topology changes = topology.since(since);
+    return new DirectoryProtocol.TopologyUpdate(
+        topology.fingerprint(),
+        changes,
+        context.self().node(),
+        freshFor,
+        topologyStore.committedEras());
+  }
+}

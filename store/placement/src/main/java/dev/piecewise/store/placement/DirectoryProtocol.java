@@ -1,0 +1,189 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import java.util.List;
+import java.util.Optional;
+
+/** What hosts and the directory say to each other. */
+public final class DirectoryProtocol {
+  public static final Interface<ToNodeAgent> HOST = Interface.of("host", ToNodeAgent.class);
+  public static final Interface<ToDirectory> DIRECTORY =
+      Interface.of("directory", ToDirectory.class);
+
+  /** In {@link TopologyUpdate}: it comes from another host. */
+  static final int HEARSAY = -1;
+
+  private DirectoryProtocol() {}
+
+  public static Ref<ToDirectory> directoryAt(int node) {
+    return DIRECTORY.at(node, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY));
+  }
+
+  /** Only the directory's leader heeds these. */
+  public sealed interface ToDirectory {}
+
+  /**
+   * A host's heartbeat, answered by {@link TopologyUpdate}.
+   *
+   * @param known the epoch of its chart
+   * @param ready it durably knows this epoch, and runs every replica that it was given up to there
+   * @param unsure its incarnation, until it has had news that was proven fresh
+   * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
+   */
+  public record Heartbeat(
+      int node,
+      ClusterMember.Addresses addresses,
+      long known,
+      long ready,
+      Optional<Long> unsure,
+      List<Integer> kept)
+      implements ToDirectory {
+    public Heartbeat {
+      kept = List.copyOf(kept);
+    }
+  }
+
+  /**
+   * Comes before a {@link Heartbeat}, from a host with tables of groups that its chart lacks. The
+   * topology may have gone back to before a split, and its child's id must not be used again.
+   */
+  public record StrayTables(List<Integer> groups) implements ToDirectory {
+    public StrayTables {
+      groups = List.copyOf(groups);
+    }
+  }
+
+  public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
+
+  /**
+   * The whole chart of a host that has had older {@link TopologyUpdate}, or news of another era.
+   */
+  public record FullTopology(int node, long incarnation, Topology chart, TopologyTimelines eras)
+      implements ToDirectory {}
+
+  /** From its own tenant: the origins of the directory's log, which this replica now leads. */
+  public record RecoveredFromDisks(List<RecoveryPoint> origins) implements ToDirectory {
+    public RecoveredFromDisks {
+      origins = List.copyOf(origins);
+    }
+  }
+
+  public sealed interface ToNodeAgent {}
+
+  /**
+   * What a committed chart has beyond some epoch.
+   *
+   * @param fingerprint that of the whole chart, which a receiver must arrive at
+   * @param leader the directory's leader, or {@link #HEARSAY}. A host names it only to outsiders
+   * @param freshFor no later chart had been shown to anyone when this incarnation started
+   */
+  public record TopologyUpdate(
+      long fingerprint,
+      Topology changes,
+      int leader,
+      Optional<Long> freshFor,
+      TopologyTimelines eras)
+      implements ToNodeAgent {
+    boolean isWhole() {
+      return changes.fingerprint() == fingerprint;
+    }
+  }
+
+  /** From a host that gets no answer from the directory, or is in its {@link TopologySync}. */
+  public record TopologyQuery(int node, long known, long incarnation) implements ToNodeAgent {}
+
+  /** Answers a {@link TopologyQuery} of that incarnation with all that the node knows beyond it. */
+  public record TopologyReply(int node, long incarnation, TopologyUpdate news)
+      implements ToNodeAgent {}
+
+  /** From a host, for the replica of the cited shard. See {@code Log.Corroborate}. */
+  public record VerifyDependency(LogDependency origin, int node) implements ToNodeAgent {}
+
+  /** The answer of that shard's member on a node. */
+  public record HeldPosition(LogDependency place, int node) implements ToNodeAgent {}
+
+  /** From a host, for every replica of a shard on the receiver. See {@code Log.Canvass}. */
+  public record RollbackCheck(List<LogExtent> ends, int node, long round) implements ToNodeAgent {
+    public RollbackCheck {
+      ends = List.copyOf(ends);
+    }
+  }
+
+  /**
+   * Has the receiver put a canvass to a node that may be cut off from its asker, and pass the
+   * answers back.
+   */
+  public record IndirectRollbackCheck(RollbackCheck canvass, int silent) implements ToNodeAgent {}
+
+  /** The answer of one shard's replica on a node. */
+  public record RollbackCheckReply(
+      List<Integer> against,
+      boolean trusted,
+      long term,
+      boolean reigning,
+      int shard,
+      int node,
+      long round)
+      implements ToNodeAgent {
+    public RollbackCheckReply {
+      against = List.copyOf(against);
+    }
+  }
+
+  /** From an operator: these nodes are lost for good, so their answers are not awaited. */
+  public record NodesLost(List<Integer> nodes) implements ToNodeAgent {
+    public NodesLost {
+      nodes = List.copyOf(nodes);
+    }
+  }
+
+  /** From an operator, when no host has a chart: start the directory's replica, to have it read. */
+  public record OpenDirectory() implements ToNodeAgent {}
+
+  /** From an operator, when no host has a chart: the rows of the directory's best replica. */
+  public record RestoreTopology(Topology founding, List<Disk.Row> rows) implements ToNodeAgent {
+    public RestoreTopology {
+      rows = List.copyOf(rows);
+    }
+  }
+
+  /**
+   * From an operator, to one host that has the latest chart, when every replica of the directory is
+   * lost and so nobody else can change that chart: these nodes are to hold it.
+   */
+  public record ReplaceDirectory(long epoch, List<Integer> members) implements ToNodeAgent {
+    public ReplaceDirectory {
+      members = List.copyOf(members);
+    }
+  }
+
+  /**
+   * Shows that a shard's leader and a newcomer of its move reach each other. Each host passes it to
+   * the first of the rest of its route, and the last returns it to the directory.
+   */
+  public record ReachabilityProbe(long move, int newcomer, List<Integer> route)
+      implements ToNodeAgent, ToDirectory {
+    public ReachabilityProbe {
+      route = List.copyOf(route);
+    }
+
+    ReachabilityProbe passedOn() {
+      return new ReachabilityProbe(move, newcomer, route.subList(1, route.size()));
+    }
+  }
+
+  /** A leader among the nodes that the chart gives this shard has just answered the directory. */
+  public record ShardServing(int shard) implements ToNodeAgent {}
+
+  public record ForwardedReply(Ref<Placement.Answer> client, Placement.Answer answer)
+      implements ToNodeAgent {}
+}

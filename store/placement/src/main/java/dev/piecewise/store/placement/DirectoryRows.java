@@ -1,0 +1,78 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** How charts and receipts are stored: a row for each entry, so that a change writes little. */
+public final class DirectoryRows {
+  static final Bytes HELD = Bytes.of("held");
+  static final Bytes NAMESAKES = Bytes.of("namesakes");
+
+  /** On a founder's disk until its first start, when its chart cannot be out of date. */
+  static final Bytes UNUSED = Bytes.of("unused");
+
+  static final Bytes ERAS = Bytes.of("eras");
+
+  private static final Bytes MEMBERS = Bytes.of("m");
+  private static final Bytes GROUPS = Bytes.of("g");
+  private static final Bytes RECEIPTS = Bytes.of("r");
+
+  private DirectoryRows() {}
+
+  static List<Disk.Put> of(Topology topology) {
+    var rows = new ArrayList<Disk.Put>();
+    topology
+        .members()
+        .forEach(
+            clusterMember ->
+                rows.add(new Disk.Put(key(MEMBERS, clusterMember.id()), clusterMember)));
+    topology
+        .groups()
+        .forEach(
+            replicaGroup -> rows.add(new Disk.Put(key(GROUPS, replicaGroup.id()), replicaGroup)));
+    return rows;
+  }
+
+  /** Deletes every entry of a chart but the directory's own, which any other chart overwrites. */
+  static List<Disk.Change> erasure() {
+    return Stream.of(MEMBERS, GROUPS)
+        .<Disk.Change>map(kind -> new Disk.DeleteRange(key(kind, 0), key(kind, Long.MAX_VALUE)))
+        .toList();
+  }
+
+  static TopologyTimelines erasIn(List<Disk.Row> rows) {
+    return valuesIn(rows, TopologyTimelines.class).stream()
+        .findAny()
+        .orElse(TopologyTimelines.NONE);
+  }
+
+  static Bytes keyOf(ChangeRecord changeRecord) {
+    return key(RECEIPTS, changeRecord.serial());
+  }
+
+  /** A chart, overlaid with the entries among some rows. */
+  public static Topology chartIn(List<Disk.Row> rows, Topology base) {
+    List<ClusterMember> members = valuesIn(rows, ClusterMember.class);
+    List<ReplicaGroup> groups = valuesIn(rows, ReplicaGroup.class);
+    long epoch =
+        Stream.concat(
+                members.stream().map(ClusterMember::epoch),
+                groups.stream().map(ReplicaGroup::epoch))
+            .reduce(base.epoch(), Math::max);
+    return base.with(new Topology(epoch, members, groups));
+  }
+
+  static <T> List<T> valuesIn(List<Disk.Row> rows, Class<T> type) {
+    return rows.stream().map(Disk.Row::value).filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private static Bytes key(Bytes kind, long number) {
+    return kind.concat(Bytes.ofLong(number));
+  }
+}

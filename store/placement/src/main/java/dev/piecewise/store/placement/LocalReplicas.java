@@ -1,0 +1,194 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The replicas on a host's node, by group. Each of the first three sets holds the next. */
+final class LocalReplicas {
+  /** Stored: those that may have something on disk. */
+  private final TreeSet<Integer> held = new TreeSet<>();
+
+  private final TreeSet<Integer> running = new TreeSet<>();
+  private final TreeSet<Integer> leaving = new TreeSet<>();
+
+  /** Those surplus ones whose shards have since been heard to serve on other nodes. */
+  private final TreeSet<Integer> superseded = new TreeSet<>();
+
+  /** Stored: those that are of an abandoned history, whose ids the cluster has given to others. */
+  private final TreeSet<Integer> namesakes = new TreeSet<>();
+
+  /** What those running ones that are listed were last told. */
+  private final TreeMap<Integer, ReplicaLifecycle.ListedInTopology> listed = new TreeMap<>();
+
+  /** Those that it should lead come first, so that they are dealt evenly to its threads. */
+  static List<Integer> wantedOn(int node, Topology topology) {
+    return topology.groups().stream()
+        .filter(replicaGroup -> replicaGroup.hosts().contains(node))
+        .sorted(
+            Comparator.comparing(
+                    (ReplicaGroup replicaGroup) -> replicaGroup.id() == ReplicaGroup.DIRECTORY)
+                .thenComparing(replicaGroup -> replicaGroup.hosts().indexOf(node)))
+        .map(ReplicaGroup::id)
+        .toList();
+  }
+
+  List<Integer> staying() {
+    return running.stream().filter(this::isStaying).toList();
+  }
+
+  boolean isStaying(int group) {
+    return running.contains(group) && !leaving.contains(group);
+  }
+
+  void recover(Context context) {
+    if (context.disk().get(DirectoryRows.HELD) instanceof List<?> stored) {
+      stored.forEach(group -> held.add((Integer) group));
+    }
+    if (context.disk().get(DirectoryRows.NAMESAKES) instanceof List<?> stored) {
+      stored.forEach(group -> namesakes.add((Integer) group));
+    }
+  }
+
+  /**
+   * The row to store along with the chart of another history. A group that is being founded there
+   * has no history of its own yet, and so would elect a replica that merely has its id.
+   */
+  Disk.Put abandonNamesakes(Topology topology) {
+    held.stream().filter(id -> isFounding(id, topology)).forEach(namesakes::add);
+    return namesakesRow();
+  }
+
+  private static boolean isFounding(int id, Topology topology) {
+    return topology.group(id).flatMap(ReplicaGroup::task).orElse(null)
+        instanceof ReplicaGroup.Bootstrapping;
+  }
+
+  /** The row to store along with a new chart. */
+  Disk.Put reserve(Topology topology, int node) {
+    List<Integer> wanted = wantedOn(node, topology);
+    held.addAll(wanted);
+    wanted.forEach(superseded::remove);
+    return row();
+  }
+
+  /**
+   * Starts every replica that is held, even one that seems to be surplus, since the chart may be
+   * old. Returns false if one that is wanted must first finish leaving.
+   */
+  boolean admit(Topology topology, Context context) {
+    List<Integer> wanted = wantedOn(context.self().node(), topology);
+    for (int id : Stream.concat(wanted.stream(), held.stream()).toList()) {
+      if (running.add(id)) {
+        Ref<ReplicaLifecycle.Notice> tenant =
+            context.create(ReplicaLifecycle.TENANT, ReplicaGroup.nameOf(id));
+        context.send(tenant, new ReplicaLifecycle.ShardMapUpdate(topology.map()));
+        if (namesakes.contains(id)) {
+          dismiss(id, true, context);
+        } else if (isFounding(id, topology)) {
+          context.send(
+              tenant, new ReplicaLifecycle.Bootstrap(topology.group(id).orElseThrow().members()));
+        }
+      }
+    }
+    return wanted.stream().noneMatch(leaving::contains);
+  }
+
+  /** The replica is not listed, so it counts for nothing. If it is surplus, it is evicted later. */
+  void openDirectory(Context context) {
+    held.add(ReplicaGroup.DIRECTORY);
+    if (running.add(ReplicaGroup.DIRECTORY)) {
+      context.create(ReplicaLifecycle.TENANT, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY));
+    }
+  }
+
+  /** The chart is no older than this start, so the replicas that it lists are not former ones. */
+  void list(Topology topology, Context context) {
+    for (int id : wantedOn(context.self().node(), topology)) {
+      ReplicaGroup replicaGroup = topology.group(id).orElseThrow();
+      var listing =
+          new ReplicaLifecycle.ListedInTopology(
+              replicaGroup.membersEpoch(), topology.remaining(replicaGroup.hosts()));
+      if (!leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
+        context.send(tenant(id, context), listing);
+      }
+    }
+  }
+
+  void evict(Topology topology, Context context) {
+    List<Integer> wanted = wantedOn(context.self().node(), topology);
+    List<Integer> kept = kept(topology, context.self().node());
+    for (int group : running) {
+      if (!wanted.contains(group) && !kept.contains(group)) {
+        dismiss(group, topology.group(group).isEmpty(), context);
+      }
+    }
+  }
+
+  /** The surplus replicas of shards that may have lost all others, as far as this node knows. */
+  List<Integer> kept(Topology topology, int node) {
+    return topology.shards().stream()
+        .filter(shard -> !shard.hosts().contains(node))
+        .map(ReplicaGroup::id)
+        .filter(id -> running.contains(id) && !leaving.contains(id) && !superseded.contains(id))
+        .toList();
+  }
+
+  void supersede(int shard, Topology topology, int node) {
+    if (kept(topology, node).contains(shard)) {
+      superseded.add(shard);
+    }
+  }
+
+  void dismiss(int group, boolean abandoned, Context context) {
+    if (leaving.add(group)) {
+      context.send(tenant(group, context), new ReplicaLifecycle.Leave(abandoned));
+    }
+  }
+
+  void left(int group, Topology topology, Context context) {
+    Require.ofSender(leaving.remove(group), "a tenant leaves only when it is told to");
+    running.remove(group);
+    listed.remove(group);
+    superseded.remove(group);
+    if (namesakes.remove(group)) {
+      context.disk().write(List.of(namesakesRow()));
+    }
+    if (wantedOn(context.self().node(), topology).contains(group)) {
+      context.mark("replica wanted again while leaving");
+    } else {
+      held.remove(group);
+      context.disk().write(List.of(row()));
+    }
+    context.mark("replica erased");
+  }
+
+  void route(ShardMap map, Context context) {
+    staying()
+        .forEach(
+            group ->
+                context.send(tenant(group, context), new ReplicaLifecycle.ShardMapUpdate(map)));
+  }
+
+  private Disk.Put row() {
+    return new Disk.Put(DirectoryRows.HELD, List.copyOf(held));
+  }
+
+  private Disk.Put namesakesRow() {
+    return new Disk.Put(DirectoryRows.NAMESAKES, List.copyOf(namesakes));
+  }
+
+  private static Ref<ReplicaLifecycle.Notice> tenant(int group, Context context) {
+    return ReplicaLifecycle.TENANT.at(context.self().node(), ReplicaGroup.nameOf(group));
+  }
+}

@@ -1,0 +1,556 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
+ * passes its clients' requests to the directory.
+ *
+ * <p>Creating a replica is harmless, so any committed chart is reason enough, whoever passes it on.
+ * Erasing is not. After a start the disk may be old, and a late chart from between then and now may
+ * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
+ * has a chart that the directory has proven to be the latest since this start. Any later chart that
+ * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
+ * surplus replica also stays until the shard is heard to serve, since it may be the last.
+ *
+ * <p>An old disk may also hold a replica of a group that has left this node. Were its fellows'
+ * disks old too, they would take each other for the group after a power cut. So a replica is told
+ * that it is {@linkplain ReplicaLifecycle.ListedInTopology listed} only once the host is sure, or
+ * has completed a {@link TopologySync}.
+ *
+ * <p>A disk may even be from a history that the cluster has abandoned. {@link TopologyTimelines}
+ * keep its chart from spreading, and the directory then has it replaced. If a recovery has left
+ * whole nodes behind, those may have a directory too. They are {@linkplain Topology#isOutsider
+ * outsiders}. What they say of the history that was given up is ignored, and they are sent to the
+ * true directory.
+ */
+public final class NodeAgent implements Machine<Object> {
+  /** What a host serves, the main interface first. */
+  public static final List<Interface<?>> INTERFACES =
+      List.of(Placement.DESK, DirectoryProtocol.HOST, ReplicaLifecycle.LANDLORD);
+
+  /**
+   * What a host is told when its node starts.
+   *
+   * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
+   * @param foundingConfirmed whether the operator, or most nodes, have named its folder's founding
+   * @param readers the node's coordinators
+   * @param tables the groups of which the node has ever stored a table
+   */
+  public record Setting(
+      Topology seed,
+      boolean foundingConfirmed,
+      ClusterMember.Addresses addresses,
+      List<Ref<ShardMap>> readers,
+      List<Ref<Topology>> watchers,
+      List<Integer> tables) {}
+
+  /**
+   * For operators.
+   *
+   * @param informed whether it has learned a chart no older than its start, and has acted on it
+   * @param sure whether the directory has served since its start
+   * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
+   * @param strangers those of them that have answered with another history
+   * @param groups those that it has a replica of and should
+   */
+  public record Status(
+      Topology chart,
+      boolean informed,
+      boolean sure,
+      List<Integer> awaited,
+      List<Integer> strangers,
+      List<Integer> groups) {}
+
+  private record Tick() {}
+
+  private record Stored(long epoch) {}
+
+  private record Replaced() {}
+
+  private final Setting setting;
+  private final PlacementSettings settings;
+  private final LocalReplicas localReplicas = new LocalReplicas();
+  private final DependencyVerifier dependencyVerifier = new DependencyVerifier();
+  private final RollbackDetector rollbackDetector = new RollbackDetector();
+
+  /** The outsiders that it has heard of since the last tick. */
+  private final TreeSet<Integer> outsiders = new TreeSet<>();
+
+  private Topology topology = Topology.NONE;
+  private long durable = Topology.NONE.epoch();
+  private long ready = Topology.NONE.epoch();
+  private TopologyTimelines topologyTimelines = TopologyTimelines.NONE;
+  private boolean sure;
+
+  /** Whether it has stored the chart of another history, and only waits for its node to restart. */
+  private boolean replaced;
+
+  /** Null once its chart is known to be no older than this start. */
+  private TopologySync sync;
+
+  /** The epoch of its chart at that moment. */
+  private long syncedAt = Long.MAX_VALUE;
+
+  /** The directory's leader, if it has spoken since the last tick. */
+  private int leader = DirectoryProtocol.HEARSAY;
+
+  /** The one that was reported to at the last tick. */
+  private int reportedTo = DirectoryProtocol.HEARSAY;
+
+  public NodeAgent(Setting setting, PlacementSettings settings) {
+    this.setting = setting;
+    this.settings = settings;
+  }
+
+  /** The disk of a node's host in a new cluster. */
+  public static Map<Bytes, Object> foundingRows(Topology founding, int node) {
+    var rows = new TreeMap<Bytes, Object>();
+    DirectoryRows.of(founding).forEach(row -> rows.put(row.key(), row.value()));
+    rows.put(DirectoryRows.HELD, LocalReplicas.wantedOn(node, founding));
+    rows.put(DirectoryRows.UNUSED, true);
+    return rows;
+  }
+
+  public Status status() {
+    List<Integer> awaited = sync == null ? List.of() : sync.awaited(topology);
+    return new Status(
+        topology,
+        ready >= syncedAt,
+        sure,
+        awaited,
+        sync == null ? List.of() : sync.strangers(),
+        localReplicas.staying());
+  }
+
+  @Override
+  public void start(Context context) {
+    List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);
+    topology = DirectoryRows.chartIn(rows, topology);
+    topologyTimelines = DirectoryRows.erasIn(rows);
+    durable = topology.epoch();
+    localReplicas.recover(context);
+    boolean firstStart = context.disk().get(DirectoryRows.UNUSED) != null;
+    if (firstStart) {
+      context.disk().write(List.of(new Disk.Delete(DirectoryRows.UNUSED)));
+    }
+    int leastTicks = firstStart ? 0 : settings.syncTicks();
+    sync =
+        new TopologySync(
+            setting.seed(), context.self().node(), leastTicks, setting.foundingConfirmed());
+    if (!topology.equals(Topology.NONE)) {
+      settle(context);
+      publish(context);
+    }
+    finishSyncIfDue(context);
+    // Other nodes give the directory one tick to answer first.
+    if (sync != null && directory().contains(context.self().node())) {
+      sync.askAll(topology, context);
+    }
+    report(context);
+    tellOutsiders(context);
+    context.setTimer(new Tick(), settings.tick());
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    if (replaced) {
+      return;
+    }
+    switch (message) {
+      case DirectoryProtocol.TopologyUpdate topologyUpdate
+          when isGivenUp(topologyUpdate.leader(), topologyUpdate) ->
+          outsiders.add(topologyUpdate.leader());
+      case DirectoryProtocol.TopologyReply reply when isGivenUp(reply.node(), reply.news()) ->
+          outsiders.add(reply.node());
+      case DirectoryProtocol.TopologyUpdate topologyUpdate -> {
+        topologyUpdate.changes().group(ReplicaGroup.DIRECTORY).stream()
+            .flatMap(directory -> directory.hosts().stream())
+            .filter(node -> isGivenUp(node, topologyUpdate))
+            .forEach(outsiders::add);
+        hear(topologyUpdate, false, context);
+      }
+      case DirectoryProtocol.TopologyQuery(int node, long known, long incarnation) -> {
+        if (topology.isRecovered() && topology.isOutsider(node)) {
+          outsiders.add(node);
+        }
+        var reply =
+            new DirectoryProtocol.TopologyReply(context.self().node(), incarnation, hearsay(known));
+        context.send(DirectoryProtocol.HOST.at(node), reply);
+        // A host without a chart may have had this node's answer before it had one.
+        if (sync != null && (known == topology.epoch() || !topology.equals(Topology.NONE))) {
+          sync.askBack(node, topology, context);
+        } else if (known > topology.epoch()) {
+          TopologySync.ask(node, topology, context);
+        }
+      }
+      case DirectoryProtocol.TopologyReply reply -> {
+        TopologyTimelines theirs = reply.news().eras();
+        boolean outvoted =
+            sync != null
+                && reply.incarnation() == context.incarnation()
+                && theirs.isYoungerThan(topologyTimelines)
+                && !theirs.yieldsTo(topologyTimelines, topology)
+                && sync.noteYounger(reply.node());
+        boolean caughtUp = hear(reply.news(), outvoted, context);
+        if (sync != null) {
+          sync.noteEra(reply.node(), topologyTimelines.includes(theirs));
+        }
+        if (caughtUp && reply.incarnation() == context.incarnation()) {
+          if (sync != null && topology.equals(Topology.NONE)) {
+            sync.noteBlank(reply.node());
+          }
+          stopWaitingFor(List.of(reply.node()), context);
+        }
+      }
+      case DirectoryProtocol.NodesLost(List<Integer> nodes) -> {
+        rollbackDetector.stopWaitingFor(nodes);
+        stopWaitingFor(nodes, context);
+      }
+      case DirectoryProtocol.ReplaceDirectory(long epoch, List<Integer> members)
+          when epoch == topology.epoch()
+              && members.stream().allMatch(id -> topology.member(id).isPresent()) -> {
+        ReplicaGroup directory =
+            topology.group(ReplicaGroup.DIRECTORY).orElseThrow().settledOn(members, false);
+        adopt(
+            new Topology(epoch + 1, List.of(), List.of(directory.inEpoch(epoch + 1))),
+            topologyTimelines,
+            context);
+      }
+      case DirectoryProtocol.OpenDirectory _ when topology.equals(Topology.NONE) ->
+          localReplicas.openDirectory(context);
+      case DirectoryProtocol.RestoreTopology(Topology founding, List<Disk.Row> rows)
+          when topology.equals(Topology.NONE) ->
+          adopt(DirectoryRows.chartIn(rows, founding), DirectoryRows.erasIn(rows), context);
+      case DirectoryProtocol.ReplaceDirectory _,
+          DirectoryProtocol.OpenDirectory _,
+          DirectoryProtocol.RestoreTopology _ -> {}
+      case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
+      case DirectoryProtocol.ReachabilityProbe reachabilityProbe
+          when reachabilityProbe.route().isEmpty() ->
+          tell(reachabilityProbe, context);
+      case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
+          context.send(
+              DirectoryProtocol.HOST.at(reachabilityProbe.route().getFirst()),
+              reachabilityProbe.passedOn());
+      case DirectoryProtocol.ForwardedReply(var client, var answer) -> context.send(client, answer);
+      case DirectoryProtocol.ShardServing(int shard) -> {
+        localReplicas.supersede(shard, topology, context.self().node());
+        settle(context);
+      }
+      case ReplicaLifecycle.HistoryDiverged(int group) ->
+          localReplicas.dismiss(group, true, context);
+      case ReplicaLifecycle.DependenciesUnverified(int group, List<LogDependency> cited) ->
+          dependencyVerifier.await(group, cited, context);
+      case DirectoryProtocol.HeldPosition(LogDependency place, int node) ->
+          dependencyVerifier.hear(place, node, topology);
+      case DirectoryProtocol.VerifyDependency(LogDependency origin, int node) -> {
+        if (localReplicas.isStaying(origin.shard())) {
+          context.send(
+              Log.REPLICA.at(context.self().node(), ReplicaGroup.nameOf(origin.shard())),
+              new Log.VerifyDependency(origin, node));
+        }
+      }
+      case ReplicaLifecycle.RollbackCheckNeeded(LogExtent logExtent) ->
+          rollbackDetector.await(logExtent, topology, context);
+      case DirectoryProtocol.RollbackCheckReply rollbackCheckReply ->
+          rollbackDetector.hear(rollbackCheckReply, context);
+      case DirectoryProtocol.IndirectRollbackCheck(var rollbackCheck, int silent) ->
+          rollbackDetector.passOn(rollbackCheck, silent, context);
+      case DirectoryProtocol.RollbackCheck(List<LogExtent> ends, int node, long round) -> {
+        var question = new RecoveryPointCheck.Invalidate(ends, node, round);
+        localReplicas.staying().stream()
+            .filter(group -> group != ReplicaGroup.DIRECTORY)
+            .forEach(
+                shard ->
+                    context.send(RecoveryPointCheck.at(context.self().node(), shard), question));
+      }
+      case ReplicaLifecycle.Left(int group) -> {
+        dependencyVerifier.forget(group);
+        rollbackDetector.forget(group);
+        localReplicas.left(group, topology, context);
+        settle(context);
+        report(context);
+      }
+      default -> throw new UnexpectedInput("a host does not take " + message);
+    }
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    switch (reminder) {
+      case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, topology));
+      case Stored _, Tick _ when replaced -> {}
+      case DependencyVerifier.Round() -> dependencyVerifier.round(topology, context);
+      case RollbackDetector.Count() -> rollbackDetector.count(topology, context);
+      case Stored(long epoch) -> {
+        durable = epoch;
+        settle(context);
+        report(context);
+      }
+      case Tick() -> {
+        reportedTo = leader;
+        leader = DirectoryProtocol.HEARSAY;
+        report(context);
+        tellOutsiders(context);
+        if (sync != null) {
+          sync.tick();
+          takeTheSeedIfNobodyHasAChart(context);
+          sync.askAll(topology, context);
+          finishSyncIfDue(context);
+        } else if (reportedTo == DirectoryProtocol.HEARSAY) {
+          askAround(context);
+        }
+        context.setTimer(reminder, settings.tick());
+      }
+      default -> Machine.super.remind(reminder, context);
+    }
+  }
+
+  /**
+   * Whether a recovery has left this node behind, with the history that the news is of. Its id may
+   * have gone to another node since.
+   */
+  private boolean isGivenUp(int node, DirectoryProtocol.TopologyUpdate topologyUpdate) {
+    if (node == DirectoryProtocol.HEARSAY || !topology.isRecovered()) {
+      return false;
+    }
+    return topology.isRemoved(node)
+        || (topologyTimelines.wasForcedSince(topologyUpdate.eras())
+            && topology
+                .member(node)
+                .filter(known -> !isElsewhereIn(topologyUpdate.changes(), known))
+                .isEmpty());
+  }
+
+  private static boolean isElsewhereIn(Topology other, ClusterMember known) {
+    return other.members().stream()
+        .anyMatch(it -> it.id() == known.id() && !it.addresses().equals(known.addresses()));
+  }
+
+  /** Returns whether its chart is now at least as recent as the news. */
+  private boolean hear(
+      DirectoryProtocol.TopologyUpdate topologyUpdate, boolean outvoted, Context context) {
+    boolean isFresh = topologyUpdate.freshFor().equals(Optional.of(context.incarnation()));
+    boolean overrules =
+        (isFresh || outvoted)
+            && topologyUpdate.isWhole()
+            && !topologyUpdate.eras().yieldsTo(topologyTimelines, topology);
+    boolean isLater = topology.epoch() < topologyUpdate.changes().epoch();
+    if (isLater || !topologyTimelines.equals(topologyUpdate.eras())) {
+      Topology changes = topologyUpdate.changes().since(topology.epoch());
+      Topology theirs = topology.with(changes);
+      // Otherwise the news leaves a gap, or comes from a cluster whose history has diverged.
+      boolean follows =
+          theirs.epoch() >= topology.epoch()
+              && theirs.fingerprint() == topologyUpdate.fingerprint();
+      if (follows
+          && (overrules
+              ? topologyUpdate.changes().descendsFrom(topology)
+              : topologyTimelines.yieldsTo(topologyUpdate.eras(), theirs))) {
+        adopt(changes, topologyUpdate.eras(), context);
+      } else if (overrules) {
+        replace(topologyUpdate, context);
+        return false;
+      }
+    }
+    int self = context.self().node();
+    if (topologyUpdate.isWhole()
+        && topologyUpdate.changes().isRemoved(self)
+        && !topology.isRemoved(self)
+        && topologyTimelines.yieldsTo(topologyUpdate.eras(), topologyUpdate.changes())) {
+      // It has gone on from an old disk by itself. The watchers stop the node.
+      setting.watchers().forEach(watcher -> context.send(watcher, topologyUpdate.changes()));
+    }
+    boolean caughtUp =
+        topologyTimelines.includes(topologyUpdate.eras())
+            && (topology.epoch() > topologyUpdate.changes().epoch()
+                || topology.fingerprint() == topologyUpdate.fingerprint());
+    if (!sure && caughtUp && isFresh) {
+      sure = true;
+      settle(context);
+    }
+    finishSyncIfDue(context);
+    if (topologyUpdate.leader() != DirectoryProtocol.HEARSAY) {
+      leader = topologyUpdate.leader();
+      if (topologyUpdate.changes().epoch() < topology.epoch()
+          || !topologyTimelines.equals(topologyUpdate.eras())) {
+        var fullTopology =
+            new DirectoryProtocol.FullTopology(
+                self, context.incarnation(), topology, topologyTimelines);
+        context.send(DirectoryProtocol.directoryAt(leader), fullTopology);
+      }
+      if (reportedTo != leader) {
+        reportedTo = leader;
+        report(context);
+      }
+    }
+    return caughtUp;
+  }
+
+  /** A host without a chart starts no replica, not even one of the directory, which has a chart. */
+  private void takeTheSeedIfNobodyHasAChart(Context context) {
+    if (topology.equals(Topology.NONE) && sync.mayTakeTheSeed()) {
+      context.mark("founding chart taken");
+      adopt(setting.seed(), topologyTimelines, context);
+    }
+  }
+
+  private void stopWaitingFor(List<Integer> nodes, Context context) {
+    if (sync != null) {
+      nodes.forEach(sync::stopWaitingFor);
+      finishSyncIfDue(context);
+    }
+  }
+
+  private void finishSyncIfDue(Context context) {
+    if (sync != null && (sure || sync.isComplete(topology))) {
+      sync = null;
+      syncedAt = topology.epoch();
+      settle(context);
+    }
+  }
+
+  private void adopt(Topology changes, TopologyTimelines itsEras, Context context) {
+    topology = topology.with(changes);
+    var rows = new ArrayList<>(DirectoryRows.of(changes));
+    if (!itsEras.equals(topologyTimelines)) {
+      topologyTimelines = itsEras;
+      rows.add(new Disk.Put(DirectoryRows.ERAS, topologyTimelines));
+    }
+    rows.add(localReplicas.reserve(topology, context.self().node()));
+    context.disk().write(rows);
+    context.disk().sync(new Stored(topology.epoch()));
+    publish(context);
+  }
+
+  /** Its node's machines may hold routes of the old chart, so the watchers restart the node. */
+  private void replace(DirectoryProtocol.TopologyUpdate whole, Context context) {
+    context.mark("chart of an abandoned history replaced");
+    replaced = true;
+    topology = whole.changes();
+    var rows = new ArrayList<>(DirectoryRows.erasure());
+    rows.add(localReplicas.abandonNamesakes(topology));
+    rows.addAll(DirectoryRows.of(topology));
+    rows.add(new Disk.Put(DirectoryRows.ERAS, whole.eras()));
+    rows.add(localReplicas.reserve(topology, context.self().node()));
+    context.disk().write(rows);
+    context.disk().sync(new Replaced());
+  }
+
+  private void publish(Context context) {
+    ShardMap map = topology.map();
+    setting.watchers().forEach(watcher -> context.send(watcher, topology));
+    setting.readers().forEach(reader -> context.send(reader, map));
+    localReplicas.route(map, context);
+  }
+
+  /** Acts only on a durable chart, so that a replica which has run is restarted after a crash. */
+  private void settle(Context context) {
+    if (durable != topology.epoch()) {
+      return;
+    }
+    if (localReplicas.admit(topology, context)) {
+      ready = durable;
+    }
+    if (sync == null) {
+      localReplicas.list(topology, context);
+    }
+    if (sure) {
+      localReplicas.evict(topology, context);
+    }
+  }
+
+  /** A node whose disk hangs keeps silent, so that it is replaced as if it were dead. */
+  private void report(Context context) {
+    if (context.isDiskHung()) {
+      return;
+    }
+    if (!topology.equals(Topology.NONE) && !topology.isRecovered()) {
+      List<Integer> strays =
+          setting.tables().stream().filter(id -> topology.group(id).isEmpty()).toList();
+      if (!strays.isEmpty()) {
+        tell(new DirectoryProtocol.StrayTables(strays), context);
+      }
+    }
+    Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
+    int self = context.self().node();
+    List<Integer> kept = localReplicas.kept(topology, self);
+    tell(
+        new DirectoryProtocol.Heartbeat(
+            self, setting.addresses(), topology.epoch(), ready, unsure, kept),
+        context);
+  }
+
+  /**
+   * A removed node may boot from an old disk on which it knows only other removed nodes, and would
+   * then take the silence for a power cut. It must hear better before its {@link TopologySync}
+   * ends. Every host tells it, since it may reach only one. A node of a history that was given up
+   * believes only the directory, so it is told where that is.
+   */
+  private void tellOutsiders(Context context) {
+    outsiders.addAll(topology.removedAtTheirOwnAddress());
+    outsiders.remove(context.self().node());
+    int named = topology.isRecovered() ? reportedTo : DirectoryProtocol.HEARSAY;
+    for (int node : outsiders) {
+      context.send(DirectoryProtocol.HOST.at(node), news(Topology.NONE.epoch(), named));
+    }
+    outsiders.clear();
+  }
+
+  private void askAround(Context context) {
+    int self = context.self().node();
+    int nodes = nodes();
+    if (nodes > 1) {
+      int other = (self + 1 + context.choose(nodes - 1)) % nodes;
+      TopologySync.ask(other, topology, context);
+    }
+  }
+
+  private int nodes() {
+    return Math.max(topology.members().size(), setting.seed().members().size());
+  }
+
+  private DirectoryProtocol.TopologyUpdate hearsay(long known) {
+    return news(known, DirectoryProtocol.HEARSAY);
+  }
+
+  private DirectoryProtocol.TopologyUpdate news(long known, int named) {
+    return new DirectoryProtocol.TopologyUpdate(
+        topology.fingerprint(), topology.since(known), named, Optional.empty(), topologyTimelines);
+  }
+
+  private List<Integer> directory() {
+    Topology best = topology.equals(Topology.NONE) ? setting.seed() : topology;
+    return best.group(ReplicaGroup.DIRECTORY).orElseThrow().hosts();
+  }
+
+  private void tell(DirectoryProtocol.ToDirectory message, Context context) {
+    List<Integer> nodes =
+        reportedTo == DirectoryProtocol.HEARSAY ? directory() : List.of(reportedTo);
+    nodes.forEach(node -> context.send(DirectoryProtocol.directoryAt(node), message));
+  }
+}

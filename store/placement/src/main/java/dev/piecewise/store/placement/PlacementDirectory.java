@@ -1,0 +1,108 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.List;
+
+/**
+ * One replica of the directory. While its table leads it runs a {@link DirectoryLeader}; otherwise
+ * it is silent, and hosts find the leader by asking every replica. It has no disk of its own.
+ */
+public final class PlacementDirectory implements Machine<Object> {
+  /** What a directory serves, the main interface first. */
+  public static final List<Interface<?>> INTERFACES =
+      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT);
+
+  /** The types that it puts in its table. A host stores some of them too. */
+  public static final List<Class<?>> STORED =
+      List.of(ClusterMember.class, ReplicaGroup.class, ChangeRecord.class, TopologyTimelines.class);
+
+  private final Topology founding;
+  private final PlacementSettings settings;
+
+  /** Null while following, and until the table has been read. */
+  private DirectoryLeader directoryLeader;
+
+  private List<RecoveryPoint> origins = List.of();
+
+  /** An empty table stands for the chart that the cluster was founded with. */
+  public PlacementDirectory(Topology founding, PlacementSettings settings) {
+    this.founding = founding;
+    this.settings = settings;
+  }
+
+  /** Whether it leads, as far as it knows, and is ready for requests. */
+  public boolean isServing() {
+    return directoryLeader != null;
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    switch (message) {
+      case Table.Reply reply -> hearTable(reply, context);
+      case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->
+          origins = recoveredFromDisks.origins();
+      case DirectoryProtocol.ToDirectory _, Resharding.Report _ when directoryLeader == null -> {}
+      case DirectoryProtocol.Heartbeat heartbeat -> {
+        directoryLeader.hear(heartbeat, context);
+        directoryLeader.beginEraIfDue(origins, context);
+      }
+      case DirectoryProtocol.ForwardedRequest(Placement.Ask ask) ->
+          directoryLeader.take(ask, context);
+      case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
+          directoryLeader.hear(reachabilityProbe);
+      case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
+      case DirectoryProtocol.FullTopology fullTopology ->
+          directoryLeader.recall(fullTopology, context);
+      case Resharding.Report report -> directoryLeader.hear(report, context);
+      default -> throw new UnexpectedInput("the directory does not take " + message);
+    }
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    directoryLeader.remind((DirectoryLeader.Reminder) reminder, context);
+  }
+
+  private void hearTable(Table.Reply reply, Context context) {
+    switch (reply) {
+      case Table.BecameLeader(long number) -> {
+        endReign(context);
+        context.send(
+            context.self(Table.REPLICA),
+            new Table.Scan(number, 0, Bytes.EMPTY, Table.END, Integer.MAX_VALUE));
+      }
+      case Table.Rows rows -> {
+        directoryLeader =
+            new DirectoryLeader(
+                new TopologyStore(rows.reign(), founding, rows.rows(), settings), settings);
+        directoryLeader.begin(context);
+      }
+      case Table.Written _ -> directoryLeader.written(context);
+      case Table.LeadershipConfirmed leadershipConfirmed ->
+          directoryLeader.confirmed(leadershipConfirmed.number(), context);
+      case Table.MembersChanged changed -> directoryLeader.moved(changed.epoch(), context);
+      case Table.Torn _, Table.LeadershipStart _ -> {}
+      case Table.BecameFollower _ -> endReign(context);
+      case Table.Closing() -> {
+        context.send(context.self(Table.REPLICA), new Table.Closed());
+        context.stop();
+      }
+    }
+  }
+
+  private void endReign(Context context) {
+    directoryLeader = null;
+    List.of(DirectoryLeader.Reminder.values()).forEach(context::cancel);
+  }
+}

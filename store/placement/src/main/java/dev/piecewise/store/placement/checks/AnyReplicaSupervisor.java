@@ -1,0 +1,38 @@
+package dev.piecewise.store.placement.checks;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+
+/**
+ * Stands for a replica's machines, which take their time to leave, and for whoever reads charts.
+ */
+final class AnyReplicaSupervisor implements Machine<Object>, Spontaneous {
+  private boolean leaving;
+
+  @Override
+  public void receive(Object message, Context context) {
+    Require.ofSender(!leaving, "a tenant that is leaving is sent nothing more");
+    leaving = message instanceof ReplicaLifecycle.Leave;
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    if (leaving) {
+      actions.will(
+          "leave",
+          step -> {
+            Ref<?> self = step.self();
+            step.send(
+                ReplicaLifecycle.LANDLORD.at(self.node()),
+                new ReplicaLifecycle.Left(ReplicaGroup.idOf(self.name())));
+            step.stop();
+          });
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package dev.piecewise.store.replication;
+
+import static dev.piecewise.store.contracts.log.Log.NOBODY;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.replication.RaftEntry.Command;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
+final class LogApplier {
+  private record Delivered(long position, int sizeBytes) {}
+
+  /** Commands of this size are worth forgetting, however few they are. */
+  private static final int STEP_BYTES = 256 << 10;
+
+  private final ReplicationSettings settings;
+  private final StoredLog log;
+  private final LogBudget budget;
+
+  /** False at the start and during a fetch, when the client must be told nothing. */
+  private boolean open;
+
+  /** After a fetch, or with a log on an older disk, this may be ahead of the log. */
+  private long applied;
+
+  private long taken;
+
+  /** The commands after {@code taken} that state a size, oldest first, and the sum of the sizes. */
+  private final Deque<Delivered> untaken = new ArrayDeque<>();
+
+  private long untakenBytes;
+  private long saved;
+  private int hint = NOBODY;
+  private long reigns;
+  private boolean reigning;
+
+  LogApplier(ReplicationSettings settings, StoredLog log) {
+    this.settings = settings;
+    this.log = log;
+    budget = new LogBudget(settings, log);
+  }
+
+  LogBudget budget() {
+    return budget;
+  }
+
+  void onOpen(long position) {
+    Require.ofSender(!open, "Open answers a start or a Fetch, once");
+    open = true;
+    applied = position;
+    taken = position;
+    saved = position;
+    untaken.clear();
+    untakenBytes = 0;
+  }
+
+  void onTaken(long position) {
+    Require.ofSender(position <= applied, "a client takes only what it was given");
+    taken = position;
+    while (!untaken.isEmpty() && untaken.getFirst().position() <= position) {
+      untakenBytes -= untaken.removeFirst().sizeBytes();
+    }
+  }
+
+  void onSaved(long position) {
+    Require.ofSender(position <= applied, "a client saves only what it has applied");
+    saved = Math.max(saved, position);
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  boolean isReigning() {
+    return reigning;
+  }
+
+  boolean isIn(long reign) {
+    return reigning && reign == reigns;
+  }
+
+  boolean hasSaved(long position) {
+    return open && saved >= position;
+  }
+
+  /** Whether the client and the log together hold every command, with no gap between them. */
+  boolean isWhole() {
+    return open && applied >= log.base().position();
+  }
+
+  /**
+   * Whether the client is whole, and holds nothing that the log lacks. A copy may have come from a
+   * forced restart that this log has yet to hear of.
+   */
+  boolean isBackedByLog() {
+    return isWhole() && applied <= log.positionAt(log.lastIndex());
+  }
+
+  /** Whether the client is whole, and near enough to the commit index to lead at short notice. */
+  boolean hasCaughtUp() {
+    return isBackedByLog()
+        && log.positionAt(log.commitIndex()) - taken <= settings.batching().backlog();
+  }
+
+  /**
+   * Whether more commands wait for the client than a leader would keep for a dead follower. One
+   * that needs a copy never counts: its source may be waiting for a commit that needs this replica.
+   */
+  boolean isSwamped() {
+    long tolerated = taken + settings.batching().backlog();
+    if (!isWhole() || tolerated >= log.positionAt(log.commitIndex())) {
+      return false;
+    }
+    long after = tolerated > log.base().position() ? log.indexOf(tolerated) : log.base().index();
+    return log.sizes().between(after, log.commitIndex()) > budget.bytesForSilent();
+  }
+
+  /** Whether the client's disk is older than the log's base, and it has yet to be told. */
+  boolean hasGap() {
+    return open && !isWhole();
+  }
+
+  /** Ends any reign. */
+  void follow(int leader, Context context) {
+    if (open && (reigning || leader != hint)) {
+      reigning = false;
+      hint = leader;
+      tell(new Log.BecameFollower(leader), context);
+    }
+  }
+
+  /** Begins a reign, once the client has applied all that earlier leaders left. */
+  void lead(OptionalInt shard, Context context) {
+    if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
+      reigning = true;
+      tell(new Log.BecameLeader(++reigns), context);
+      if (shard.isPresent()) {
+        LogDependency place = log.end(shard.getAsInt()).orElseThrow();
+        tell(new Log.LeadershipStart(place, log.cited(), log.history().forcedAt()), context);
+      }
+    }
+  }
+
+  /** A reign's client limits its own proposals, and must hear of them before anyone else does. */
+  void applyCommitted(Context context) {
+    long committed = log.positionAt(log.commitIndex());
+    while (isWhole()
+        && applied < committed
+        && (reigning || (clientHasRoom() && nodeHasRoom(context)))) {
+      var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
+      if (command.value() instanceof Log.Sized sized) {
+        untaken.add(new Delivered(applied, sized.sizeBytes()));
+        untakenBytes += sized.sizeBytes();
+      }
+      tell(new Log.Apply(applied, command.value()), context);
+    }
+    // Less than this may never be reported as taken, and must not keep other replicas waiting.
+    context.nowHolds(Replication.REPLAY_MEMORY, untakenBytes < Log.PACE_BYTES ? 0 : untakenBytes);
+  }
+
+  /** The last command may go beyond the limit, or a large one would never be applied. */
+  private boolean clientHasRoom() {
+    return applied - taken < settings.batching().backlog() && untakenBytes < budget.backlogBytes();
+  }
+
+  /**
+   * A command beyond this replica's limit waits its turn, or each replica could hold one. Any room
+   * will do, since the command may be larger than the whole pool.
+   */
+  private boolean nodeHasRoom(Context context) {
+    long next = log.indexOf(applied + 1);
+    long bytes = log.sizes().between(next - 1, next);
+    if (bytes <= budget.backlogBytes()
+        || context.tryToReserve(Replication.REPLAY_MEMORY, Log.PACE_BYTES)) {
+      return true;
+    }
+    context.setTimer(ReplicaTimer.Plain.ROOM_AWAITED, settings.timing().gathering());
+    return false;
+  }
+
+  void fetch(int from, long atLeast, Context context) {
+    if (open) {
+      Require.that(atLeast > applied && !reigning, "only a follower that lags is sent to fetch");
+      tell(new Log.FetchSnapshot(from, atLeast), context);
+      open = false;
+      context.mark("fetch");
+    }
+  }
+
+  /** The client is told nothing more until it has saved that position. */
+  void skipTo(long position, Context context) {
+    tell(new Log.SkipTo(position), context);
+    open = false;
+  }
+
+  void confirmed(long id, Context context) {
+    tell(new Log.LeadershipConfirmed(reigns, id), context);
+  }
+
+  void membersChanged(List<Integer> members, long epoch, Context context) {
+    tell(new Log.MembersChanged(reigns, members, epoch), context);
+  }
+
+  /** Forgets what the client has saved, but nothing beyond an index that others may need. */
+  void forgetSaved(long limit, Context context) {
+    long index =
+        budget.keepAfter(Math.clamp(limit, log.base().index(), log.commitIndex()), context);
+    long position = Math.min(saved, log.positionAt(index));
+    if (isWorthForgetting(position)) {
+      log.forgetUpTo(position, context.disk());
+      context.mark("log truncated");
+    }
+  }
+
+  private boolean isWorthForgetting(long position) {
+    long commands = position - log.base().position();
+    return commands >= settings.retention().step()
+        || (commands > 0
+            && log.sizes().between(log.base().index(), log.indexOf(position)) >= STEP_BYTES);
+  }
+
+  private static void tell(Log.Notice notice, Context context) {
+    context.send(context.self(Log.CLIENT), notice);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.server.resp.RespReply;
+import dev.piecewise.store.server.resp.RespReply.Problem;
+
+/** The errors that more than one place gives, in Redis's words where it has any. */
+public final class ErrorReplies {
+  public static final Problem TRY_AGAIN =
+      new Problem("TRYAGAIN the request had no effect; send it again");
+  public static final Problem IN_DOUBT =
+      new Problem("INDOUBT the outcome is not known; the request may still take effect");
+  public static final Problem SYNTAX = RespReply.error("syntax error");
+  public static final Problem NOT_AN_INTEGER =
+      RespReply.error("value is not an integer or out of range");
+
+  public static final Problem NESTED_MULTI = RespReply.error("MULTI calls can not be nested");
+  public static final Problem WATCH_IN_MULTI = RespReply.error("WATCH inside MULTI is not allowed");
+  public static final Problem NOT_IN_MULTI =
+      RespReply.error("Command not allowed inside a transaction");
+  public static final Problem EXEC_ALONE = RespReply.error("EXEC without MULTI");
+  public static final Problem DISCARD_ALONE = RespReply.error("DISCARD without MULTI");
+  public static final Problem EARLIER_ERRORS =
+      new Problem("EXECABORT Transaction discarded because of previous errors.");
+
+  private ErrorReplies() {}
+
+  /** What a data command says when one of its operations is false. */
+  public static Problem of(OpFailure why) {
+    return switch (why) {
+      case NOT_AN_INTEGER -> NOT_AN_INTEGER;
+      case OVERFLOW -> RespReply.error("increment or decrement would overflow");
+      case TOO_LONG -> RespReply.error("too large: a value may have 1 MiB, and a reply 8 MiB");
+      case CONDITION -> throw new IllegalArgumentException("a data command has no conditions");
+    };
+  }
+
+  /** What EXEC says when one of its commands fails. */
+  public static Problem aborted(Problem cause) {
+    return new Problem("EXECABORT Transaction discarded because of: " + cause.text());
+  }
+
+  static Problem wrongArity(String command) {
+    return RespReply.error("wrong number of arguments for '" + command + "' command");
+  }
+}

@@ -1,0 +1,32 @@
+package dev.piecewise.store.server.command;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.resp.RespReply;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a request asks for. Nearly all are a {@link Call} for the connection's machine. The others
+ * are for the socket itself, once everything before them is answered.
+ */
+public sealed interface ParsedRequest permits Call, ParsedRequest.Goodbye, ParsedRequest.Admin {
+  /** Write this, and close. */
+  record Goodbye(RespReply reply) implements ParsedRequest {}
+
+  /** A question for this node's operator interface. */
+  record Admin(List<Bytes> arguments) implements ParsedRequest {
+    private static final List<String> PUBLIC = List.of("CONFIG", "NODE", "CHART");
+
+    /** That of {@code PIECEWISE PROVE challenge}, which the socket answers itself. */
+    public Optional<Bytes> challenge() {
+      return arguments.size() == 2 && arguments.getFirst().utf8().equalsIgnoreCase("PROVE")
+          ? Optional.of(arguments.getLast())
+          : Optional.empty();
+    }
+
+    /** All do, apart from the questions that {@code status} and {@code locate} ask. */
+    public boolean needsOperator() {
+      return PUBLIC.stream().noneMatch(arguments.getFirst().utf8()::equalsIgnoreCase);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.piecewise.store.server.connection;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.store.server.resp.RespReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** The commands queued between MULTI and EXEC. */
+final class MultiQueue {
+  private final ArrayList<Call> calls = new ArrayList<>();
+  private final TreeSet<Bytes> keys = new TreeSet<>();
+  private int ops;
+  private long bytes;
+
+  /** A command was refused, so EXEC will abort and there is no point in keeping the others. */
+  private boolean doomed;
+
+  /** Takes any call but EXEC and DISCARD, and returns its reply. */
+  RespReply queue(Call call) {
+    return switch (call) {
+      case Call.Data data -> keep(call, data.ops());
+      case Call.SetAllIfAbsent all -> keep(call, all.sets());
+      case Call.Local(RespReply respReply) -> keep(call, 1, RespReply.weight(respReply));
+      case Call.Failing(RespReply.Problem problem) -> keep(call, 1, RespReply.weight(problem));
+      case Call.Control.UNWATCH -> queue(new Call.Local(RespReply.OK));
+      // As in Redis, these two mistakes leave the transaction as it is.
+      case Call.Control _ -> ErrorReplies.NESTED_MULTI;
+      case Call.Watch _ -> ErrorReplies.WATCH_IN_MULTI;
+      case Call.Concurrent _, Call.Keyspace _ -> doom(ErrorReplies.NOT_IN_MULTI);
+      case Call.Refused(RespReply.Problem problem) -> doom(problem);
+      case Call.RefusedWatch(RespReply.Problem problem) -> doom(problem);
+    };
+  }
+
+  boolean isDoomed() {
+    return doomed;
+  }
+
+  List<Call> calls() {
+    return List.copyOf(calls);
+  }
+
+  private RespReply keep(Call call, List<? extends Op> more) {
+    if (!doomed) {
+      more.forEach(op -> keys.add(op.key()));
+    }
+    return keep(call, more.size(), RequestLimits.bytesOf(more));
+  }
+
+  private RespReply keep(Call call, int moreOps, long moreBytes) {
+    if (doomed) {
+      return RespReply.QUEUED;
+    }
+    calls.add(call);
+    ops += moreOps;
+    bytes += moreBytes;
+    Optional<RespReply.Problem> broken = RequestLimits.brokenBy(keys.size(), ops, bytes);
+    return broken.isPresent() ? doom(broken.get()) : RespReply.QUEUED;
+  }
+
+  private RespReply doom(RespReply.Problem problem) {
+    doomed = true;
+    calls.clear();
+    keys.clear();
+    return problem;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.piecewise.store.server.connection;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.resp.RespReply;
+import java.util.List;
+
+/**
+ * The messages between a client's socket and its {@link Connection}, over a local link. Each call
+ * gets one reply, in order. The socket limits how many calls are unanswered, and the connection how
+ * far its replies run ahead of the client.
+ */
+public final class SocketProtocol {
+  public static final Interface<Input> CONNECTION = Interface.of("connection", Input.class);
+  public static final Interface<Output> SOCKET = Interface.of("socket", Output.class);
+
+  private SocketProtocol() {}
+
+  public sealed interface Input {}
+
+  public record Calls(List<Call> calls) implements Input {}
+
+  /** Answers {@link AwaitRoom}. */
+  public record Room() implements Input {}
+
+  public sealed interface Output {}
+
+  /** The reply to the oldest call that has none. */
+  public record Replied(RespReply reply) implements Output {}
+
+  /** No further call begins until the socket says that it has room for more replies. */
+  public record AwaitRoom() implements Output {}
+}

@@ -1,0 +1,128 @@
+package dev.piecewise.store.server.frontend;
+
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All of a node's clients, and the memory that each holds. Every client has limits of its own, but
+ * thousands at their limits would still fill the heap. Making them wait would not do, since half a
+ * request frees nothing until it is whole. So one is closed: the one that has held most for
+ * longest, which is one that has stalled, and not one that is just sending something large.
+ *
+ * <p>What a closed client held is free only once its thread has caught up. It counts until then, or
+ * a busy node would take in new requests faster than it got rid of the old.
+ */
+final class ClientRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
+
+  private final int maxClients;
+  private final long budgetBytes;
+  private final Map<Channel, Holding> holdings = new HashMap<>();
+  private long heldBytes;
+
+  /** The memory of the clients that are closed or about to be, and have not been released. */
+  private final Map<Channel, Long> leaving = new HashMap<>();
+
+  private long leavingBytes;
+  private volatile long totalBytes;
+  private long admitted;
+  private long evicted;
+
+  /** A client's memory, and since when it has given none back. */
+  private record Holding(long bytes, long sinceNanos) {
+    double blame(long nowNanos) {
+      return (double) bytes * (nowNanos - sinceNanos + 1);
+    }
+  }
+
+  record Census(int connected, long admitted, long evicted, long heldBytes) {}
+
+  ClientRegistry(int maxClients, long budgetBytes) {
+    this.maxClients = maxClients;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** The new client's id, from 1 up, or 0 if there are too many. */
+  synchronized long admit(Channel client) {
+    if (holdings.size() >= maxClients) {
+      return 0;
+    }
+    holdings.put(client, new Holding(0, 0));
+    return ++admitted;
+  }
+
+  synchronized void remove(Channel client) {
+    Holding held = holdings.remove(client);
+    if (held != null) {
+      heldBytes -= held.bytes();
+      leaving.put(client, held.bytes());
+      leavingBytes += held.bytes();
+    }
+  }
+
+  /** Nothing is left of the requests and replies of a client that was removed. */
+  synchronized void release(Channel client) {
+    Long held = leaving.remove(client);
+    leavingBytes -= held == null ? 0 : held;
+    totalBytes = heldBytes + leavingBytes;
+  }
+
+  /** Whether the budget is exceeded. That ends by itself, as closed clients are released. */
+  boolean isOverdrawn() {
+    return totalBytes > budgetBytes;
+  }
+
+  /** Whether an eighth of the budget is in use. */
+  boolean isCrowded() {
+    return totalBytes > budgetBytes / 8;
+  }
+
+  synchronized void nowHolds(Channel client, long bytes) {
+    Holding before = holdings.get(client);
+    if (before != null) {
+      replace(client, before, bytes);
+    } else if (leaving.containsKey(client) && leaving.get(client) < bytes) {
+      leavingBytes += bytes - leaving.put(client, bytes);
+    }
+    totalBytes = heldBytes + leavingBytes;
+  }
+
+  private void replace(Channel client, Holding before, long bytes) {
+    long nowNanos = System.nanoTime();
+    boolean afresh = before.bytes() == 0 || bytes < before.bytes();
+    holdings.put(client, new Holding(bytes, afresh ? nowNanos : before.sinceNanos()));
+    heldBytes += bytes - before.bytes();
+    while (heldBytes > budgetBytes) {
+      var worst =
+          Collections.max(
+              holdings.entrySet(), Comparator.comparingDouble(it -> it.getValue().blame(nowNanos)));
+      Channel victim = worst.getKey();
+      LOG.warn(
+          "Closing client {}, which holds {} bytes: clients are out of memory",
+          victim.remoteAddress(),
+          worst.getValue().bytes());
+      remove(victim);
+      evicted++;
+      var _ = victim.close();
+    }
+  }
+
+  /** The most that one client may send ahead of what is parsed. */
+  long readAheadBytes() {
+    return budgetBytes / 2;
+  }
+
+  synchronized List<Channel> all() {
+    return List.copyOf(holdings.keySet());
+  }
+
+  synchronized Census census() {
+    return new Census(holdings.size(), admitted, evicted, heldBytes);
+  }
+}

@@ -1,0 +1,457 @@
+package dev.piecewise.store.server.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.command.ParsedRequest;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.resp.ReplyWriter;
+import dev.piecewise.store.server.resp.RequestReader;
+import dev.piecewise.store.server.resp.RespReply;
+import dev.piecewise.store.server.resp.RespRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket: bytes in, calls to its connection, replies back, bytes out. It stops reading
+ * while too much is unanswered, and holds up the connection while too much is unread. A client that
+ * reads nothing may be waiting for its own write to end, so that one is read all the same.
+ * Everything here runs on the channel's event loop.
+ */
+final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
+
+  /** Memory is reported in steps of this size, so ordinary traffic takes no shared lock. */
+  static final long MEMORY_STEP_BYTES = 16 << 10;
+
+  /** So much is parsed for a client that holds next to nothing, whatever the others hold. */
+  private static final int SMALL_INPUT_BYTES = 1 << 10;
+
+  private static final long PROBLEM_BYTES = 256;
+  private static final long CONGESTION_POLL_NANOS = 2_000_000;
+
+  /** After so much of what was kept, the other clients of this thread get a turn. */
+  private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
+
+  /** How long a client may neither read nor be read before it is closed. */
+  private static final int DEADLOCK_SECONDS = 30;
+
+  /** How long the input is still read, and thrown away, after the last reply. */
+  private static final int LINGER_SECONDS = 5;
+
+  private static final byte[] REFUSAL =
+      ("-" + ErrorReplies.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
+
+  /**
+   * go-redis sends a whole pipeline again if its first reply is this word and a space, though the
+   * writes behind that one have run. They may not have been parsed yet, so a client that has given
+   * that name never gets the space.
+   */
+  private static final RespReply BARE_REFUSAL = new RespReply.Problem("TRYAGAIN");
+
+  private static final RespReply NOT_AN_OPERATOR =
+      new RespReply.Problem(
+          "NOPERM only an operator may change the cluster: send AUTH operator TOKEN");
+
+  private static final RespReply WRONG_CHALLENGE =
+      new RespReply.Problem("WRONGPASS the challenge is for another secret or another connection");
+
+  /** What all of a node's sockets share. */
+  record Shared(
+      CommandTable commands,
+      ClientRegistry clients,
+      BooleanSupplier congested,
+      NodeAuthenticator prover,
+      Function<List<Bytes>, CompletableFuture<Bytes>> admin) {}
+
+  /** What the connection sent, as an event in the pipeline. */
+  record Delivery(List<SocketProtocol.Output> outputs) {}
+
+  /** The weight of the replies that wait in the connection, as an event in the pipeline. */
+  record HeldReplies(long bytes) {}
+
+  private static final ThreadLocal<RefusalBudget> BUDGET =
+      ThreadLocal.withInitial(RefusalBudget::new);
+
+  private final Channel channel;
+  private final ClientSession clientSession;
+  private final Shared shared;
+  private final Consumer<SocketProtocol.Input> connection;
+  private final RequestReader reader = new RequestReader();
+  private final ReplyWriter writer;
+  private final RequestBacklog requestBacklog = new RequestBacklog();
+  private final UnparsedInput unparsedInput = new UnparsedInput();
+
+  private final UnansweredLimit limit;
+
+  private boolean inputEnded;
+  private boolean saidGoodbye;
+  private boolean lingering;
+  private boolean answeringItself;
+  private boolean owesRoom;
+  private boolean resting;
+  private long heldReplyBytes;
+  private long unsentBytes;
+  private long reportedBytes;
+
+  /** Null while no replies are waiting for the client. */
+  private Future<?> stallCheck;
+
+  private boolean tookReplies;
+
+  /** For how long replies have waited, and the client has taken none. */
+  private int stalledSeconds;
+
+  ClientSocket(
+      Channel channel,
+      ClientSession clientSession,
+      Shared shared,
+      IntSupplier mostUnanswered,
+      Consumer<SocketProtocol.Input> connection) {
+    this.limit = new UnansweredLimit(mostUnanswered);
+    this.channel = channel;
+    this.clientSession = clientSession;
+    this.shared = shared;
+    this.connection = connection;
+    this.writer = new ReplyWriter(clientSession);
+  }
+
+  /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    if (lacksMemoryFor(in.readableBytes())) {
+      restFor(CONGESTION_POLL_NANOS);
+    }
+    if (unparsedInput.isEmpty() && mayParse()) {
+      parse(in, InputAge.ofLatestRead(channel));
+    } else if (!saidGoodbye) {
+      unparsedInput.add(in, InputAge.ofLatestRead(channel));
+    }
+    reportMemory();
+    channel.config().setAutoRead(wantsInput());
+  }
+
+  private boolean mayParse() {
+    return !saidGoodbye && !resting && !requestBacklog.isFull() && !awaitsWideRead();
+  }
+
+  /**
+   * Only a reply shows whether a client is still there. To take in the whole pipelines of a crowd
+   * that has gone would keep the threads busy long afterwards.
+   */
+  private boolean awaitsWideRead() {
+    return requestBacklog.hasWideRead() && shared.clients().isCrowded();
+  }
+
+  private boolean lacksMemoryFor(long inputBytes) {
+    return shared.clients().isOverdrawn() && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
+  }
+
+  private boolean wantsInput() {
+    boolean readsAhead = stalledSeconds > 0 && hasRoomToReadAhead();
+    return !inputEnded && (lingering || readsAhead || (unparsedInput.isEmpty() && mayParse()));
+  }
+
+  private boolean hasRoomToReadAhead() {
+    return unparsedInput.heldBytes() < shared.clients().readAheadBytes();
+  }
+
+  private void watchForStall() {
+    if (stallCheck == null && unsentBytes > 0 && channel.isActive()) {
+      tookReplies = false;
+      stallCheck = channel.eventLoop().schedule(this::noteStall, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** A timer would keep all the client's requests in memory. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (stallCheck != null) {
+      stallCheck.cancel(false);
+    }
+  }
+
+  private void noteStall() {
+    stallCheck = null;
+    stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
+    if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
+      LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
+      var _ = channel.close();
+    } else {
+      channel.config().setAutoRead(wantsInput());
+      watchForStall();
+    }
+  }
+
+  private void parseWhatWasKept() {
+    for (int bytes = 0; !unparsedInput.isEmpty() && mayParse() && channel.isActive(); ) {
+      if (bytes >= PARSED_IN_A_TURN_BYTES) {
+        restFor(0);
+        return;
+      }
+      if (lacksMemoryFor(unparsedInput.heldBytes())) {
+        restFor(CONGESTION_POLL_NANOS);
+        return;
+      }
+      UnparsedInput.Chunk chunk = unparsedInput.take();
+      bytes += chunk.bytes().readableBytes();
+      parse(chunk.bytes(), chunk.since());
+      reportMemory();
+    }
+  }
+
+  private void parse(ByteBuf in, long since) {
+    // A client that does not read is held back by its connection, and not given more to read.
+    int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
+    int refusals = 0;
+    for (RespRequest respRequest; !saidGoodbye && (respRequest = reader.next(in)) != null; ) {
+      switch (respRequest) {
+        case RespRequest.Words(List<Bytes> words) -> {
+          ParsedRequest parsedRequest =
+              InputAge.stamp(shared.commands().parse(words), since, channel);
+          if (requestBacklog.shed(parsedRequest, most)) {
+            refusals++;
+          } else {
+            add(parsedRequest, RequestReader.weight(words));
+          }
+        }
+        case RespRequest.Oversized(Bytes name, String reason) ->
+            add(CommandTable.refuse(name, RespReply.error(reason)), PROBLEM_BYTES);
+        case RespRequest.Malformed(String reason) ->
+            add(
+                new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)),
+                PROBLEM_BYTES);
+      }
+    }
+    if (refusals > 0) {
+      limit.exceeded();
+      restFor(BUDGET.get().spend(refusals));
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (resting) {
+      proceed();
+    } else {
+      restWhileCongested();
+    }
+  }
+
+  /** A node that is behind gets no more work. It does not say when it has caught up, so we ask. */
+  private void restWhileCongested() {
+    resting = false;
+    if (channel.isActive() && shared.congested().getAsBoolean()) {
+      restFor(CONGESTION_POLL_NANOS);
+    }
+    proceed();
+  }
+
+  /** Stops reading, and looks again after this time. */
+  private void restFor(long nanos) {
+    if (!resting) {
+      resting = true;
+      channel.config().setAutoRead(false);
+      var _ = channel.eventLoop().schedule(this::restWhileCongested, nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void add(ParsedRequest request, long bytes) {
+    requestBacklog.add(request, bytes);
+    saidGoodbye = request instanceof ParsedRequest.Goodbye;
+  }
+
+  private void deliver(List<SocketProtocol.Output> outputs) {
+    ByteBuf out = channel.alloc().ioBuffer();
+    for (SocketProtocol.Output output : outputs) {
+      switch (output) {
+        case SocketProtocol.Replied(RespReply respReply) -> answer(respReply, out);
+        case SocketProtocol.AwaitRoom _ -> owesRoom = true;
+      }
+    }
+    send(out);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    proceed();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Delivery(List<SocketProtocol.Output> outputs)) {
+      deliver(outputs);
+    } else if (event instanceof HeldReplies(long bytes)) {
+      heldReplyBytes = bytes;
+      reportMemory();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      // A client that has only finished sending, as a shell pipe does, still gets its replies.
+      inputEnded = true;
+      if (lingering) {
+        hangUp();
+      } else {
+        proceed();
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Closing client {}", channel.remoteAddress(), cause);
+    }
+    var _ = channel.close();
+  }
+
+  /** Does whatever the latest change allows. */
+  private void proceed() {
+    parseWhatWasKept();
+    List<Call> calls = requestBacklog.takeCalls();
+    if (!calls.isEmpty()) {
+      connection.accept(new SocketProtocol.Calls(calls));
+    }
+    if (owesRoom && channel.isWritable()) {
+      owesRoom = false;
+      connection.accept(new SocketProtocol.Room());
+    }
+    channel.config().setAutoRead(wantsInput());
+    reportMemory();
+    if (!answeringItself && channel.isWritable()) {
+      takeOwnTurn();
+    }
+  }
+
+  private void takeOwnTurn() {
+    ParsedRequest request = requestBacklog.socketsTurn();
+    if (request instanceof ParsedRequest.Goodbye(RespReply respReply)) {
+      answerItself(respReply);
+    } else if (request instanceof ParsedRequest.Admin question) {
+      answeringItself = true;
+      var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
+    } else if ((saidGoodbye || (inputEnded && unparsedInput.isEmpty()))
+        && requestBacklog.isEmpty()) {
+      answeringItself = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> hangUp());
+    }
+  }
+
+  /**
+   * To close a socket with unread input would reset it, and drop the replies that are on their way.
+   */
+  private void hangUp() {
+    if (inputEnded || !channel.isActive() || !(channel instanceof DuplexChannel duplex)) {
+      var _ = channel.close();
+      return;
+    }
+    lingering = true;
+    var _ = duplex.shutdownOutput();
+    channel.config().setAutoRead(true);
+    Runnable close =
+        () -> {
+          var _ = channel.close();
+        };
+    Future<?> limit = channel.eventLoop().schedule(close, LINGER_SECONDS, TimeUnit.SECONDS);
+    var _ = channel.closeFuture().addListener(_ -> limit.cancel(false));
+  }
+
+  /** Every earlier request has been answered, so any AUTH among them has taken effect. */
+  private CompletableFuture<RespReply> ask(ParsedRequest.Admin question) {
+    if (question.challenge().isPresent()) {
+      return CompletableFuture.completedFuture(
+          shared
+              .prover()
+              .prove(question.challenge().get(), Endpoints.ofAccepted(channel))
+              .<RespReply>map(RespReply.Status::new)
+              .orElse(WRONG_CHALLENGE));
+    }
+    if (question.needsOperator() && !clientSession.isOperator()) {
+      return CompletableFuture.completedFuture(NOT_AN_OPERATOR);
+    }
+    return CompletableFuture.completedFuture(question.arguments())
+        .thenCompose(shared.admin())
+        .handle(ClientSocket::adminReply);
+  }
+
+  private static RespReply adminReply(Bytes answer, Throwable failure) {
+    if (failure == null) {
+      return new RespReply.Bulk(answer);
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return RespReply.error(String.valueOf(cause.getMessage()));
+  }
+
+  private void answerItself(RespReply respReply) {
+    answeringItself = false;
+    ByteBuf out = channel.alloc().ioBuffer();
+    answer(respReply, out);
+    send(out);
+  }
+
+  private void answer(RespReply respReply, ByteBuf out) {
+    limit.replied();
+    int refusals = requestBacklog.answered(respReply);
+    boolean endangersWrites =
+        respReply.equals(ErrorReplies.TRY_AGAIN)
+            && (requestBacklog.hasPlainWrites() || clientSession.isGoRedis());
+    writer.write(endangersWrites ? BARE_REFUSAL : respReply, out);
+    for (int left = refusals; left > 0; left--) {
+      out.writeBytes(REFUSAL);
+    }
+  }
+
+  private void send(ByteBuf out) {
+    int bytes = out.capacity();
+    ChannelFuture written = channel.writeAndFlush(out);
+    if (!written.isSuccess()) {
+      unsentBytes += bytes;
+      watchForStall();
+      written
+          .addListener(
+              _ -> {
+                unsentBytes -= bytes;
+                tookReplies = true;
+                stalledSeconds = 0;
+                reportMemory();
+              })
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+    proceed();
+  }
+
+  private void reportMemory() {
+    long held =
+        unparsedInput.heldBytes()
+            + reader.heldBytes()
+            + requestBacklog.heldBytes()
+            + heldReplyBytes
+            + unsentBytes;
+    long rounded = held - held % MEMORY_STEP_BYTES;
+    if (rounded != reportedBytes) {
+      reportedBytes = rounded;
+      shared.clients().nowHolds(channel, rounded);
+    }
+  }
+}

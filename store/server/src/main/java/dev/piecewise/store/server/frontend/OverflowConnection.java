@@ -1,0 +1,126 @@
+package dev.piecewise.store.server.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ParsedRequest;
+import dev.piecewise.store.server.command.SessionRequest;
+import dev.piecewise.store.server.resp.RequestReader;
+import dev.piecewise.store.server.resp.RespRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A connection beyond the node's limit. If its first packet is a {@code PIECEWISE} command, that is
+ * answered, so that {@code status} does not take a full node for a dead one. An operator may ask
+ * for a proof and log in first. Anything else gets the error that Redis gives. Either way the
+ * connection is then closed.
+ */
+final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final String REFUSAL = "-ERR max number of clients reached\r\n";
+  private static final long WAIT_MILLIS = 100;
+  private static final long OPERATOR_WAIT_MILLIS = 3_000;
+  private static final ParsedRequest OPERATOR_LOGS_IN =
+      new Call.Local(new SessionRequest.LogIn(SessionRequest.User.OPERATOR));
+
+  private final ClientSocket.Shared shared;
+  private Future<?> silence;
+  private boolean proved;
+  private boolean operator;
+  private boolean decided;
+
+  OverflowConnection(ClientSocket.Shared shared) {
+    this.shared = shared;
+  }
+
+  static void refuse(Channel client) {
+    end(client, Unpooled.copiedBuffer(REFUSAL, US_ASCII));
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    await(context.channel(), WAIT_MILLIS);
+  }
+
+  private void await(Channel client, long millis) {
+    silence =
+        client.eventLoop().schedule(() -> decide(client, null), millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    while (!decided && bytes.isReadable()) {
+      ParsedRequest request =
+          new RequestReader().next(bytes) instanceof RespRequest.Words(List<Bytes> words)
+              ? shared.commands().parse(words)
+              : null;
+      Optional<String> proof =
+          !proved && request instanceof ParsedRequest.Admin question
+              ? question
+                  .challenge()
+                  .flatMap(it -> shared.prover().prove(it, Endpoints.ofAccepted(context.channel())))
+              : Optional.empty();
+      if (proof.isPresent()) {
+        proved = true;
+        goOnAfter(proof.get(), context.channel());
+      } else if (!operator && OPERATOR_LOGS_IN.equals(request)) {
+        operator = true;
+        goOnAfter("OK", context.channel());
+      } else {
+        decide(context.channel(), request);
+      }
+    }
+  }
+
+  private void goOnAfter(String status, Channel client) {
+    silence.cancel(false);
+    await(client, OPERATOR_WAIT_MILLIS);
+    var _ = client.writeAndFlush(Unpooled.copiedBuffer("+" + status + "\r\n", US_ASCII));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = context.close();
+  }
+
+  /** The request is null if no whole one has come. */
+  private void decide(Channel client, ParsedRequest request) {
+    if (decided) {
+      return;
+    }
+    decided = true;
+    if (request instanceof ParsedRequest.Admin question
+        && (operator || !question.needsOperator())) {
+      var _ =
+          CompletableFuture.completedFuture(question.arguments())
+              .thenCompose(shared.admin())
+              .whenComplete((answer, _) -> answer(client, answer));
+    } else {
+      refuse(client);
+    }
+  }
+
+  private static void answer(Channel client, Bytes answer) {
+    if (answer == null) {
+      refuse(client);
+      return;
+    }
+    byte[] head = ("$" + answer.length() + "\r\n").getBytes(US_ASCII);
+    end(client, Unpooled.wrappedBuffer(head, answer.unwrap(), "\r\n".getBytes(US_ASCII)));
+  }
+
+  private static void end(Channel client, ByteBuf lastWords) {
+    client.writeAndFlush(lastWords).addListener(ChannelFutureListener.CLOSE);
+  }
+}

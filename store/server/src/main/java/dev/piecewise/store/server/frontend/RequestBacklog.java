@@ -1,0 +1,177 @@
+package dev.piecewise.store.server.frontend;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ParsedRequest;
+import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.store.server.resp.RequestReader;
+import dev.piecewise.store.server.resp.RespReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One client's requests from when they are read until they are answered, and what they weigh. */
+final class RequestBacklog {
+  /** Parsing pauses at any of these limits, so one read may overshoot it. */
+  private static final int MAX_REQUESTS = 2_048;
+
+  private static final int MAX_REFUSALS = 16_384;
+
+  private static final long MAX_BYTES = 8 << 20;
+
+  /** More than MULTI and WATCH ever keep. */
+  private static final long MAX_KEPT_BYTES = 2L * RequestLimits.TRANSACTION_BYTES;
+
+  private static final int WIDE_READ_KEYS = 32;
+
+  private static final class Entry {
+    final ParsedRequest request;
+    final long bytes;
+
+    /** How many requests came straight after it, and were refused. */
+    int refusalsAfter;
+
+    Entry(ParsedRequest request, long bytes) {
+      this.request = request;
+      this.bytes = bytes;
+    }
+  }
+
+  private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
+  private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
+  private long bytes;
+  private int wideReads;
+
+  /** Of requests that are answered, but that the connection keeps for an EXEC. */
+  private long keptBytes;
+
+  /** A key that is watched again is kept only once. */
+  private final Set<Bytes> watched = new HashSet<>();
+
+  /** How many of the requests may write, and would do so again if they were sent again. */
+  private int plainWrites;
+
+  /** The refusals that wait for earlier replies. */
+  private int refusals;
+
+  /**
+   * Whether the last request is queued for an EXEC, which would run without it if it were refused.
+   */
+  private boolean insideMulti;
+
+  /**
+   * Refuses a TXN or a read if too many requests are unanswered, and returns whether it did.
+   * Clients that resend can offer many times what a cluster commits. If all of that were kept until
+   * earlier replies had left, the collector's pauses alone would keep the overload going. A refusal
+   * is only a count.
+   */
+  boolean shed(ParsedRequest request, int mostUnanswered) {
+    if (size() < mostUnanswered
+        || insideMulti
+        || !(request instanceof Call call && call.mayOverlap())) {
+      return false;
+    }
+    refusals++;
+    (withSocket.isEmpty() ? withConnection : withSocket).getLast().refusalsAfter++;
+    return true;
+  }
+
+  void add(ParsedRequest request, long weight) {
+    withSocket.add(new Entry(request, weight));
+    bytes += weight;
+    plainWrites += isPlainWrite(request) ? 1 : 0;
+    wideReads += isWideRead(request) ? 1 : 0;
+    if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
+      insideMulti = control == Call.Control.MULTI;
+    }
+  }
+
+  /** The calls to pass on now: those before the first request that is for the socket itself. */
+  List<Call> takeCalls() {
+    if (withSocket.isEmpty()) {
+      return List.of();
+    }
+    var calls = new ArrayList<Call>(withSocket.size());
+    while (!withSocket.isEmpty() && withSocket.getFirst().request instanceof Call call) {
+      calls.add(call);
+      withConnection.add(withSocket.removeFirst());
+    }
+    return List.copyOf(calls);
+  }
+
+  /** The oldest request if the connection is not the one to answer it, or else null. */
+  ParsedRequest socketsTurn() {
+    return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
+  }
+
+  /** Notes the reply to the oldest request, and returns how many refusals must follow it. */
+  int answered(RespReply respReply) {
+    Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
+    bytes -= entry.bytes;
+    plainWrites -= isPlainWrite(entry.request) ? 1 : 0;
+    wideReads -= isWideRead(entry.request) ? 1 : 0;
+    refusals -= entry.refusalsAfter;
+    if (respReply.equals(RespReply.QUEUED)) {
+      keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
+    } else if (entry.request instanceof Call.Watch(List<Bytes> keys) && !isRefusal(respReply)) {
+      for (Bytes key : keys) {
+        if (watched.size() < RequestLimits.TRANSACTION_KEYS && watched.add(key)) {
+          keptBytes += RequestReader.weight(List.of(key));
+        }
+      }
+    } else if (entry.request instanceof Call.Control control && releases(control, respReply)) {
+      keptBytes = 0;
+      watched.clear();
+    }
+    return entry.refusalsAfter;
+  }
+
+  boolean hasPlainWrites() {
+    return plainWrites > 0;
+  }
+
+  private static boolean isPlainWrite(ParsedRequest request) {
+    return switch (request) {
+      case Call.Data data -> !data.isRead();
+      case Call.SetAllIfAbsent _, Call.Keyspace _ -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean releases(Call.Control control, RespReply respReply) {
+    return control != Call.Control.MULTI && !isRefusal(respReply);
+  }
+
+  /** After such a reply the connection keeps just what it kept before. */
+  private static boolean isRefusal(RespReply respReply) {
+    return respReply instanceof RespReply.Problem(String text) && text.startsWith("ERR");
+  }
+
+  private static boolean isWideRead(ParsedRequest request) {
+    return request instanceof Call.Data data
+        && data.ops().size() >= WIDE_READ_KEYS
+        && data.isRead();
+  }
+
+  boolean hasWideRead() {
+    return wideReads > 0;
+  }
+
+  boolean isEmpty() {
+    return withConnection.isEmpty() && withSocket.isEmpty();
+  }
+
+  boolean isFull() {
+    return size() >= MAX_REQUESTS || refusals >= MAX_REFUSALS || bytes >= MAX_BYTES;
+  }
+
+  private int size() {
+    return withConnection.size() + withSocket.size();
+  }
+
+  long heldBytes() {
+    return bytes + keptBytes;
+  }
+}

@@ -1,0 +1,170 @@
+package dev.piecewise.store.server.frontend;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.Node;
+import dev.piecewise.runtime.Uptime;
+import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.Coordinator;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.connection.Connection;
+import dev.piecewise.store.server.connection.ConnectionSettings;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntSupplier;
+
+/** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
+public final class RespServer implements AutoCloseable {
+  /**
+   * How much a client may leave unread before its commands wait. Many send a whole pipeline before
+   * they read any reply, and would wait for ever, so this is generous.
+   */
+  private static final WriteBufferWaterMark UNREAD = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+  /** How many connections beyond the limit are given a moment to ask for the node's status. */
+  private static final int MOST_OVERFLOWING = 64;
+
+  private final Semaphore overflowing = new Semaphore(MOST_OVERFLOWING);
+  private final Node node;
+  private final List<Ref<Store.Request>> coordinators;
+  private final ClientRegistry clientRegistry;
+  private final ClientSocket.Shared shared;
+  private final Channel listener;
+
+  /**
+   * Starts to listen. It needs no bindings, and no types in the node's codec.
+   *
+   * @param coordinators running on this node; best is one on each event loop
+   * @throws IOException if the address cannot be bound
+   */
+  public RespServer(Node node, List<Ref<Store.Request>> coordinators, RespServerSettings settings)
+      throws IOException {
+    this.node = node;
+    this.coordinators = List.copyOf(coordinators);
+    this.clientRegistry = new ClientRegistry(settings.maxClients(), settings.clientMemoryBytes());
+    var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
+    this.shared =
+        new ClientSocket.Shared(
+            table, clientRegistry, node::isCongested, settings.prover(), settings.admin());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(node.eventLoops())
+            .channel(Transport.serverChannel())
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel unbound) {
+                    var age = new InputAge(settings.longestWait(), Uptime.SYSTEM);
+                    unbound.pipeline().addLast(age, new AcceptPacing());
+                  }
+                })
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptPacing.inBatches())
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNREAD)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel client) {
+                    welcome(client);
+                  }
+                })
+            .bind(settings.address())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(bound.cause().getMessage(), bound.cause());
+    }
+    this.listener = bound.channel();
+  }
+
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Closes every client too. Call it before the node is closed. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    clientRegistry.all().stream()
+        .map(Channel::close)
+        .toList()
+        .forEach(ChannelFuture::awaitUninterruptibly);
+  }
+
+  private void welcome(Channel client) {
+    long id = clientRegistry.admit(client);
+    if (id == 0) {
+      overflow(client);
+      return;
+    }
+    Ref<Store.Request> coordinator = coordinatorFor(client, id);
+    Ref<SocketProtocol.Output> socket =
+        node.attach(coordinator, _ -> new SocketAdapter(client), SocketProtocol.SOCKET);
+    Ref<SocketProtocol.Input> connection =
+        node.attach(
+            coordinator,
+            _ ->
+                new MeteredConnection(
+                    new Connection(socket, coordinator, ConnectionSettings.STANDARD), client),
+            SocketProtocol.CONNECTION,
+            Store.CLIENT);
+    Ref<Store.Reply> asker = connection.as(Store.CLIENT);
+    Runnable announce =
+        () -> node.send(coordinator.as(Store.DEPARTURES), new Store.Departure(asker));
+    client
+        .closeFuture()
+        .addListener(
+            _ -> {
+              clientRegistry.remove(client);
+              node.stop(connection, announce);
+              node.stop(socket, () -> clientRegistry.release(client));
+            });
+    String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
+    var clientSession = new ClientSession(id, address, clientRegistry);
+    IntSupplier mostUnanswered =
+        () ->
+            node.inspectNow(coordinator, Coordinator.class)
+                .map(it -> it.mostUnansweredFor(asker))
+                .orElse(Integer.MAX_VALUE);
+    client
+        .pipeline()
+        .addLast(
+            new ClientSocket(
+                client,
+                clientSession,
+                shared,
+                mostUnanswered,
+                input -> node.send(connection, input)));
+  }
+
+  private void overflow(Channel client) {
+    if (overflowing.tryAcquire()) {
+      client.closeFuture().addListener(_ -> overflowing.release());
+      client.pipeline().addLast(new OverflowConnection(shared));
+    } else {
+      OverflowConnection.refuse(client);
+    }
+  }
+
+  /** One on the socket's own thread if there is any, so that no request changes threads. */
+  private Ref<Store.Request> coordinatorFor(Channel client, long id) {
+    List<Ref<Store.Request>> near =
+        coordinators.stream()
+            .filter(each -> node.eventLoopOf(each).equals(client.eventLoop()))
+            .toList();
+    List<Ref<Store.Request>> candidates = near.isEmpty() ? coordinators : near;
+    return candidates.get((int) (id % candidates.size()));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.piecewise.store.server.frontend;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.piecewise.machine.Bytes;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How a node treats its clients.
+ *
+ * @param longestWait after which a TXN that has not begun is refused
+ * @param isOperatorToken judges the password of {@code AUTH operator}
+ * @param admin answers the arguments of a PIECEWISE command, without blocking
+ * @param clientMemoryBytes for the requests and replies of all clients together
+ */
+public record RespServerSettings(
+    InetSocketAddress address,
+    boolean allowFlush,
+    Duration longestWait,
+    Predicate<Bytes> isOperatorToken,
+    NodeAuthenticator prover,
+    Function<List<Bytes>, CompletableFuture<Bytes>> admin,
+    int maxClients,
+    long clientMemoryBytes) {
+
+  private static final int MOST_CLIENTS = 10_000;
+
+  /** For the table's files, the log's segments, the peers, and clients that are being refused. */
+  private static final long RESERVED_DESCRIPTORS = 4_096;
+
+  /** With Redis's limit of 10,000 clients, if they fit. */
+  public RespServerSettings(
+      InetSocketAddress address,
+      boolean allowFlush,
+      Duration longestWait,
+      Predicate<Bytes> isOperatorToken,
+      NodeAuthenticator prover,
+      Function<List<Bytes>, CompletableFuture<Bytes>> admin,
+      long clientMemoryBytes) {
+    this(
+        address,
+        allowFlush,
+        longestWait,
+        isOperatorToken,
+        prover,
+        admin,
+        clientsThatFit(),
+        clientMemoryBytes);
+  }
+
+  /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */
+  private static int clientsThatFit() {
+    if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix)) {
+      return MOST_CLIENTS;
+    }
+    long descriptors = unix.getMaxFileDescriptorCount();
+    long fit = Math.max(descriptors - RESERVED_DESCRIPTORS, descriptors / 4);
+    if (descriptors <= 0 || fit >= MOST_CLIENTS) {
+      return MOST_CLIENTS;
+    }
+    LoggerFactory.getLogger(RespServerSettings.class)
+        .warn(
+            "Taking at most {} clients, since this process may open only {} files",
+            fit,
+            descriptors);
+    return (int) fit;
+  }
+}

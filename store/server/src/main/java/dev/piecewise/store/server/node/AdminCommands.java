@@ -1,0 +1,228 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.Node;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.placement.PlacementDirectory;
+import dev.piecewise.store.replication.IncarnationRecord;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.node.NodeReport.Replica.State;
+import dev.piecewise.store.table.TableReplica;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Answers {@code PIECEWISE CONFIG}, {@code NODE}, {@code CHART} and {@code CHANGE}, in JSON. The
+ * first three only look, and the front door lets only an operator ask for anything else. Their work
+ * is done on a thread of its own, since reading {@code /proc} would block an event loop.
+ */
+final class AdminCommands implements AutoCloseable {
+  private static final int MOST_WAITING = 64;
+
+  private final Executor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(MOST_WAITING),
+          Thread.ofPlatform().daemon().name("admin").factory());
+  private final ClusterConfig config;
+  private final ConfigSource configSource;
+  private final Path folder;
+  private final Node node;
+  private final ChangeSubmitter changeSubmitter;
+  private final ProgressHistory history;
+  private final Reconciliations reconciliations;
+
+  AdminCommands(ClusterConfig config, ConfigSource configSource, Path folder, Node node) {
+    this.configSource = configSource;
+    this.config = config;
+    this.folder = folder;
+    this.node = node;
+    changeSubmitter = new ChangeSubmitter(node);
+    history = new ProgressHistory(node);
+    reconciliations = new Reconciliations(node);
+  }
+
+  CompletableFuture<Bytes> answer(List<Bytes> arguments) {
+    List<String> words = arguments.stream().map(Bytes::utf8).toList();
+    String question = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
+    boolean alone = words.size() == 1;
+    return switch (question) {
+      case String it when alone && it.equals("CONFIG") -> inJson(this::addresses);
+      case String it when alone && it.equals("NODE") -> inJson(this::report);
+      case String it when alone && it.equals("CHART") -> inJson(this::atlas);
+      case String it when words.size() == 2 && it.equals("RECONCILE") ->
+          inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
+      case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
+      case String it when it.equals("RECOVER") ->
+          inJson(
+              () ->
+                  new RecoveryAdmin(node, config.foundingChart())
+                      .answer(words.subList(1, words.size())));
+      default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
+    };
+  }
+
+  private CompletableFuture<Bytes> change(List<String> words) {
+    try {
+      return changeSubmitter
+          .ask(words)
+          .thenApply(changeReport -> Bytes.of(Json.write(changeReport)));
+    } catch (NumberFormatException _) {
+      return refusal("value is not an integer or out of range");
+    } catch (IllegalArgumentException mistake) {
+      return refusal(mistake.getMessage());
+    }
+  }
+
+  NodeAgent.Status host() {
+    return node.inspect(DirectoryProtocol.HOST.at(node.id()), NodeAgent.class, NodeAgent::status)
+        .join();
+  }
+
+  /**
+   * Only a directory that serves can put new addresses in the topology, and that may take a verb.
+   */
+  private ClusterConfig addresses() {
+    ClusterConfig charted = atlas().config();
+    return configSource == ConfigSource.OPERATOR && !host().sure()
+        ? config.joinedBy(charted)
+        : charted;
+  }
+
+  private TopologyReport atlas() {
+    Topology topology = host().chart();
+    return topology.equals(Topology.NONE)
+        ? TopologyReport.founding(config)
+        : TopologyReport.of(topology, config);
+  }
+
+  private CompletableFuture<Bytes> inJson(Supplier<Object> value) {
+    try {
+      return CompletableFuture.supplyAsync(() -> Bytes.of(Json.write(value.get())), thread);
+    } catch (RejectedExecutionException _) {
+      return refusal("too many PIECEWISE commands are waiting");
+    }
+  }
+
+  private static CompletableFuture<Bytes> refusal(String reason) {
+    return CompletableFuture.failedFuture(new IllegalArgumentException(reason));
+  }
+
+  NodeReport report() {
+    NodeAgent.Status host = host();
+    List<CompletableFuture<Optional<NodeReport.Replica>>> looks =
+        host.groups().stream().map(this::lookAt).toList();
+    var replicas = new TreeMap<Integer, NodeReport.Replica>();
+    looks.forEach(look -> look.join().ifPresent(replica -> replicas.put(replica.shard(), replica)));
+    // A replica that is only arriving is no part of what the node must recover.
+    boolean complete =
+        host.informed()
+            && host.chart().groups().stream()
+                .filter(
+                    replicaGroup ->
+                        replicaGroup.id() == ReplicaGroup.DIRECTORY
+                            || replicaGroup.share().isPresent())
+                .filter(replicaGroup -> replicaGroup.members().contains(node.id()))
+                .map(replicaGroup -> replicas.get(replicaGroup.id()))
+                .allMatch(replica -> replica != null && replica.caughtUp());
+    NodeReport.Replica directory = replicas.remove(ReplicaGroup.DIRECTORY);
+    Map<String, Long> marks = node.marks();
+    return new NodeReport(
+        config.identity(),
+        node.id(),
+        ProcessHandle.current().pid(),
+        folder.toString(),
+        marks.getOrDefault("coordinated", 0L),
+        marks.getOrDefault("elected", 0L),
+        node.isVerified(),
+        complete,
+        node.isDiskHung(),
+        host.chart().epoch(),
+        host.awaited(),
+        host.strangers(),
+        node.heard(),
+        ResourceUsage.now(),
+        List.copyOf(replicas.values()),
+        directory,
+        marks);
+  }
+
+  /** Asks a replica's three machines. Empty if it is just being created or retired. */
+  private CompletableFuture<Optional<NodeReport.Replica>> lookAt(int group) {
+    var address = Log.REPLICA.at(node.id(), ReplicaGroup.nameOf(group));
+    var log = node.inspect(address, Replica.class, Replica::status);
+    var table = node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status);
+    CompletableFuture<Duty> duty =
+        group == ReplicaGroup.DIRECTORY
+            ? node.inspect(
+                address.as(DirectoryProtocol.DIRECTORY),
+                PlacementDirectory.class,
+                it -> new Duty(it.isServing(), 0, 0))
+            : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
+                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned()));
+    return CompletableFuture.allOf(log, table, duty)
+        .thenApply(
+            _ ->
+                Optional.of(
+                    new NodeReport.Replica(
+                        group,
+                        log.join().term(),
+                        log.join().leading() && duty.join().serving(),
+                        stateOf(log.join()),
+                        log.join().leader() != Log.NOBODY,
+                        table.join().applied(),
+                        history.appliedEarlier(group),
+                        duty.join().undecided(),
+                        duty.join().orphaned(),
+                        log.join().registrations().stream()
+                            .collect(
+                                Collectors.toMap(
+                                    IncarnationRecord::node, IncarnationRecord::epoch)))))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private static State stateOf(ReplicaStatus log) {
+    boolean isOld = log.belowFloor() || log.contradicted();
+    if (log.trusted() && !(isOld && log.leader() == Log.NOBODY) && log.uncorroborated().isEmpty()) {
+      return log.fetching() ? State.COPYING : State.CAUGHT_UP;
+    }
+    if (log.refilling()) {
+      return log.copied() ? State.COPIED_LOG : State.NO_LOG;
+    } else if (isOld) {
+      return State.OLD_LOG;
+    } else if (!log.uncorroborated().isEmpty()) {
+      return State.UNCORROBORATED;
+    }
+    return log.applied() < log.forgotten() ? State.COPYING : State.RESTARTED;
+  }
+
+  @Override
+  public void close() {
+    history.close();
+  }
+
+  private record Duty(boolean serving, int undecided, int orphaned) {}
+}

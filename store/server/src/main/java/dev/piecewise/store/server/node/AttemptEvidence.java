@@ -1,0 +1,43 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.participant.ShardRow;
+import java.util.List;
+
+/**
+ * One page of what a replica's table or log shows of the attempts across shards.
+ *
+ * @param next the position or key at which the next page begins, or null if this is the last
+ * @param forgottenBelow the attempts stamped below this have ended here and have no vote any more,
+ *     as far as this page shows
+ * @param thinned the later stamps among which some attempts have no vote any more, likewise
+ */
+public record AttemptEvidence(
+    String next, long forgottenBelow, List<ShardRow.CollectedRange> thinned, List<Sign> signs) {
+  /** The key at which a reading of all that a table shows begins. */
+  public static final String FROM_IDS = "66";
+
+  /** The key at which a reading begins that leaves the ids out. */
+  public static final String FROM_VOTES = "73";
+
+  /** What a row says of its attempt. */
+  public enum Kind {
+    /** The shard has voted yes. */
+    YES,
+    /** The shard has voted otherwise, so the attempt never committed. */
+    NO,
+    /** The attempt holds keys on the shard, or did. */
+    KEYS,
+    /** The attempt has committed, and its id is on the shard. */
+    OUTCOME
+  }
+
+  /**
+   * One row.
+   *
+   * @param slots those of all the attempt's parts. A refusal has none
+   * @param id the client's, or null if the row does not have it
+   */
+  public record Sign(
+      AttemptId attempt, Kind kind, List<Integer> slots, String id, List<String> keys) {}
+}

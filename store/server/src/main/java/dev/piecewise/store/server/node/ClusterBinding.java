@@ -1,0 +1,83 @@
+package dev.piecewise.store.server.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Which founding a data folder belongs to. Machines run only on a {@link Bound} folder, and a
+ * folder that is bound stays so. Each state is written as a suffix of the cluster's identity.
+ */
+sealed interface ClusterBinding {
+  /** The folder was empty, or is that of a node that holds no shards. */
+  record Unbound() implements ClusterBinding {
+    @Override
+    public String suffix() {
+      return "";
+    }
+  }
+
+  /**
+   * A founder's folder, as {@code --found} leaves it.
+   *
+   * @param proposal the settings that it was prepared with; its id is this folder's own nonce
+   */
+  record Prepared(ClusterIdentity proposal) implements ClusterBinding {
+    @Override
+    public String suffix() {
+      return suffixOf("prepared", proposal);
+    }
+  }
+
+  /**
+   * The folder of a member.
+   *
+   * @param nonces those of the prepared folders from which the cluster was founded, if known
+   */
+  record Bound(ClusterIdentity founding, List<String> nonces) implements ClusterBinding {
+    @Override
+    public String suffix() {
+      return suffixOf("founding", founding);
+    }
+
+    boolean includes(Prepared founder) {
+      return nonces.contains(founder.proposal().id());
+    }
+  }
+
+  Pattern SUFFIX =
+      Pattern.compile("/(prepared|founding)-([0-9a-f]{16})/retention-([1-9][0-9]{0,9})s");
+
+  String suffix();
+
+  private static String suffixOf(String state, ClusterIdentity clusterIdentity) {
+    return "/"
+        + state
+        + "-"
+        + clusterIdentity.id()
+        + "/retention-"
+        + clusterIdentity.retentionSeconds()
+        + "s";
+  }
+
+  /** Empty unless the identity is that of a cluster with this name, shards and founders. */
+  static Optional<ClusterBinding> parse(ClusterConfig config, String identity, String nonces) {
+    if (!identity.startsWith(config.layout())) {
+      return Optional.empty();
+    }
+    String suffix = identity.substring(config.layout().length());
+    if (suffix.isEmpty()) {
+      return Optional.of(new Unbound());
+    }
+    Matcher parts = SUFFIX.matcher(suffix);
+    if (!parts.matches() || Long.parseLong(parts.group(3)) > Integer.MAX_VALUE) {
+      return Optional.empty();
+    }
+    var clusterIdentity = new ClusterIdentity(parts.group(2), Integer.parseInt(parts.group(3)));
+    return Optional.of(
+        parts.group(1).equals("prepared")
+            ? new Prepared(clusterIdentity)
+            : new Bound(clusterIdentity, nonces.lines().toList()));
+  }
+}

@@ -1,0 +1,287 @@
+package dev.piecewise.store.server.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.piecewise.runtime.FolderOwnership;
+import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.net.ClusterIdQuery;
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.store.server.node.BootstrapRules.Accept;
+import dev.piecewise.store.server.node.BootstrapRules.Decision;
+import dev.piecewise.store.server.node.BootstrapRules.Refuse;
+import dev.piecewise.store.server.node.BootstrapRules.Undecided;
+import dev.piecewise.store.server.node.ClusterBinding.Bound;
+import dev.piecewise.store.server.node.ClusterBinding.Prepared;
+import dev.piecewise.store.server.node.ClusterBinding.Unbound;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Settles which founding a node belongs to, before any of its machines runs. It asks the other
+ * nodes, applies the {@link BootstrapRules}, and records the result in the data folder.
+ */
+public final class ClusterBootstrap {
+  private static final Logger log = LoggerFactory.getLogger(ClusterBootstrap.class);
+
+  /** Only a founder that starts late needs this file, so it has no checksum and no copy. */
+  private static final String NONCES = "founder-nonces";
+
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+  /** A running cluster dials each of its silent nodes about once a second. */
+  private static final Duration TIME_TO_BE_DIALLED = Duration.ofSeconds(3);
+
+  private final ClusterConfig config;
+  private final int id;
+  private final Path folder;
+  private final ClusterSecret clusterSecret;
+  private Duration pause = FIRST_PAUSE;
+  private volatile Optional<Bound> unconfirmed = Optional.empty();
+
+  public ClusterBootstrap(ClusterConfig config, int id, Path folder, ClusterSecret clusterSecret) {
+    this.clusterSecret = clusterSecret;
+    this.config = config;
+    this.id = id;
+    this.folder = folder.toAbsolutePath().normalize();
+  }
+
+  /**
+   * The cluster's description with its founding, to which the folder is now bound.
+   *
+   * @param askPeers false if the operator's own description names the founding, which settles it
+   * @param cancelled ends the wait, and then the result is empty
+   * @throws StartRefused if the folder or the settings are not those of the cluster
+   */
+  public Optional<ClusterConfig> run(boolean askPeers, BooleanSupplier cancelled)
+      throws InterruptedException {
+    try {
+      Optional<ClusterBinding> stored = stored();
+      if (config.founding() != null) {
+        var named = new Bound(config.founding(), noncesIn(folder).lines().toList());
+        if (stored.equals(Optional.of(new Unbound()))) {
+          bind(stored.get(), named);
+        }
+        // Any other folder is claimed or refused when it is opened.
+        if (askPeers) {
+          confirm(named);
+        }
+        return Optional.of(config);
+      }
+      if (stored.orElse(null) instanceof Bound bound) {
+        ClusterConfig founded = foundedAs(bound);
+        confirm(bound);
+        return Optional.of(founded);
+      }
+      if (stored.isEmpty()) {
+        StoreNode.claim(config, id, folder);
+      }
+      return awaitFounding(stored.orElseGet(Unbound::new), cancelled);
+    } catch (IOException failure) {
+      throw new StartRefused(
+          "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+    }
+  }
+
+  /**
+   * If too few nodes had answered when this one started, goes on asking until enough have.
+   *
+   * @throws StartRefused if half of them turn out to belong to another founding
+   */
+  public void awaitConfirmation(BooleanSupplier cancelled) throws InterruptedException {
+    while (unconfirmed.isPresent() && !cancelled.getAsBoolean()) {
+      backOff();
+      confirm(unconfirmed.get());
+    }
+  }
+
+  /** Whether the operator's description, or most nodes, have named the folder's founding. */
+  public boolean isConfirmed() {
+    return unconfirmed.isEmpty();
+  }
+
+  private Optional<ClusterBinding> stored() throws IOException {
+    return FolderOwnership.clusterOf(folder, id)
+        .flatMap(identity -> ClusterBinding.parse(config, identity, noncesIn(folder)));
+  }
+
+  /** One to a line. Empty if they are not known. */
+  static String noncesIn(Path folder) {
+    try {
+      String nonces = Files.readString(folder.resolve(NONCES), ISO_8859_1);
+      return nonces.lines().allMatch(nonce -> nonce.matches("[0-9a-f]{16}")) ? nonces : "";
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  /** Half of the described nodes may by now be a minority, or have been removed. */
+  private void confirm(Bound own) throws InterruptedException {
+    Decision decision = poll(own, config);
+    if (decision instanceof Refuse) {
+      Optional<ClusterConfig> present = new CachedMembership(folder).update(config);
+      if (present.isPresent()) {
+        decision = poll(own, present.get());
+      }
+    }
+    unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
+  }
+
+  private Optional<ClusterConfig> awaitFounding(ClusterBinding own, BooleanSupplier cancelled)
+      throws IOException, InterruptedException {
+    requireClientPort();
+    boolean drawsTheId = own instanceof Prepared && id == config.founders().getFirst();
+    try (var responder = respondAs(own)) {
+      if (drawsTheId) {
+        Thread.sleep(TIME_TO_BE_DIALLED);
+      }
+      String logged = "";
+      while (!cancelled.getAsBoolean()) {
+        Decision decision = unlessRefused(poll(own, config));
+        if (decision instanceof Accept(Bound bound)) {
+          if (drawsTheId) {
+            requireUnclaimed(bound, responder.callers());
+          }
+          ClusterConfig founded = foundedAs(bound);
+          bind(own, bound);
+          log.info("This node now belongs to {}.", founded.identity());
+          return Optional.of(founded);
+        }
+        // Nodes that are started together need a moment to find each other.
+        if (decision instanceof Undecided(String reason)
+            && pause.equals(LONGEST_PAUSE)
+            && !reason.equals(logged)) {
+          log.warn("This node does not serve yet: {}.", reason);
+          logged = reason;
+        }
+        backOff();
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** The nodes that joined a cluster after its description was made cannot be asked, but dial. */
+  private void requireUnclaimed(Bound own, Map<Integer, String> callers) {
+    List<Integer> claimants =
+        callers.keySet().stream()
+            .filter(node -> node >= config.nodes().size())
+            .filter(
+                node ->
+                    ClusterBinding.parse(config, callers.get(node), "").orElse(null)
+                            instanceof Bound other
+                        && !other.founding().equals(own.founding()))
+            .sorted()
+            .toList();
+    if (!claimants.isEmpty()) {
+      throw new StartRefused(
+          ("%s was prepared by --found, but nodes %s dial this node as members of a cluster that"
+                  + " was founded without it. To make this node a member of that cluster, start it"
+                  + " on an empty folder with --join. To found a new one, stop them first, or"
+                  + " give it another name.")
+              .formatted(folder, claimants));
+    }
+  }
+
+  /** A mistake in the client address should not come to light only after a long wait. */
+  private void requireClientPort() {
+    Address client = config.node(id).client();
+    try {
+      Transport.listenOn(client.resolve()).close();
+    } catch (IOException failure) {
+      throw StoreNode.cannotListen("clients", client, failure);
+    }
+  }
+
+  private ClusterIdQuery.Responder respondAs(ClusterBinding own) {
+    Address peer = config.node(id).peer();
+    try {
+      return new ClusterIdQuery.Responder(
+          clusterSecret,
+          peer.resolve(),
+          new ClusterIdQuery.Answer(id, config.layout() + own.suffix(), ""));
+    } catch (IOException failure) {
+      throw StoreNode.cannotListen("peers", peer, failure);
+    }
+  }
+
+  /** Asks all other nodes at once, and returns as soon as their answers settle the matter. */
+  private Decision poll(ClusterBinding own, ClusterConfig cluster) throws InterruptedException {
+    var rules = new BootstrapRules(id, cluster.ids(), cluster.founders());
+    InetSocketAddress home = config.node(id).peer().resolve();
+    Map<Integer, ClusterBinding> answers = new ConcurrentHashMap<>(Map.of(id, own));
+    BlockingQueue<Integer> finished = new LinkedBlockingQueue<>();
+    List<Integer> others = rules.nodes().stream().filter(node -> node != id).toList();
+    for (int node : others) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              ClusterIdQuery.ask(clusterSecret, home, node, cluster.node(node).peer().resolve())
+                  .filter(answer -> answer.node() == node)
+                  .flatMap(
+                      answer -> ClusterBinding.parse(config, answer.cluster(), answer.details()))
+                  .ifPresent(clusterBinding -> answers.put(node, clusterBinding));
+            } finally {
+              finished.add(node);
+            }
+          });
+    }
+    Decision decision = rules.decide(Map.copyOf(answers));
+    for (int left = others.size(); left > 0 && !(decision instanceof Accept); left--) {
+      finished.take();
+      decision = rules.decide(Map.copyOf(answers));
+    }
+    return decision;
+  }
+
+  private Decision unlessRefused(Decision decision) {
+    if (decision instanceof Refuse(String reason)) {
+      throw new StartRefused(folder + " " + reason + ".");
+    }
+    return decision;
+  }
+
+  private ClusterConfig foundedAs(Bound bound) {
+    try {
+      return config.foundedAs(bound.founding());
+    } catch (IllegalArgumentException conflict) {
+      throw new StartRefused("This node cannot start: " + conflict.getMessage() + ".", conflict);
+    }
+  }
+
+  /** The folder's owner changes last and in one step, so a crash leaves it bound or as it was. */
+  private void bind(ClusterBinding before, Bound after) throws IOException {
+    Files.writeString(
+        folder.resolve(NONCES),
+        String.join("\n", after.nonces()),
+        CREATE,
+        TRUNCATE_EXISTING,
+        WRITE,
+        SYNC);
+    FolderOwnership.transfer(
+        folder, id, config.layout() + before.suffix(), config.layout() + after.suffix());
+  }
+
+  private void backOff() throws InterruptedException {
+    Thread.sleep(pause);
+    Duration doubled = pause.multipliedBy(2);
+    pause = doubled.compareTo(LONGEST_PAUSE) < 0 ? doubled : LONGEST_PAUSE;
+  }
+}

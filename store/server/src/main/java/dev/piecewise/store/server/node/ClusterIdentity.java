@@ -1,0 +1,40 @@
+package dev.piecewise.store.server.node;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * What is decided once, when a cluster is founded, and is the same on all its nodes ever after.
+ *
+ * @param id random, so that two clusters founded from one description are told apart
+ * @param retentionSeconds how long the outcome of a transaction id is remembered
+ */
+public record ClusterIdentity(String id, int retentionSeconds) {
+  private static final int DEFAULT_RETENTION_SECONDS = 3_600;
+
+  public ClusterIdentity {
+    ClusterConfig.require(
+        id != null && id.matches("[0-9a-f]{16}"), "a founding's id has 16 hexadecimal digits");
+    ClusterConfig.require(retentionSeconds > 0, "the retention time must be above zero");
+  }
+
+  /** A founding with a new id, and the settings that are asked for. */
+  public static ClusterIdentity draw(Tuning tuning) {
+    return new ClusterIdentity(randomId(), retentionSecondsOf(tuning));
+  }
+
+  static int retentionSecondsOf(Tuning tuning) {
+    return tuning.retentionSeconds() == null
+        ? DEFAULT_RETENTION_SECONDS
+        : tuning.retentionSeconds();
+  }
+
+  /** The same settings with a new id. */
+  ClusterIdentity redrawn() {
+    return new ClusterIdentity(randomId(), retentionSeconds);
+  }
+
+  private static String randomId() {
+    return HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  }
+}

@@ -1,0 +1,182 @@
+package dev.piecewise.store.server.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.net.ClusterSecret;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a new process run transactions on a scratch cluster inside itself, before it lets clients in.
+ * Code that is not yet loaded and compiled is tens of times slower, and a busy cluster's clients
+ * give a node its full share the moment that it listens.
+ */
+final class JitWarmup {
+  private static final Logger log = LoggerFactory.getLogger(JitWarmup.class);
+
+  /** In the data folder of a node that was busy. Any other had better start at once. */
+  private static final String WAS_BUSY = "was-busy";
+
+  /**
+   * A loopback address that no real client dials. A port is also free while its node is starting,
+   * as this one is, and that node's clients must not be told that scratch commits are theirs.
+   */
+  private static final String BACKSTAGE = "127.255.255.254";
+
+  private static final long BUSY_REQUESTS = 10_000;
+  private static final Duration TIME = Duration.ofSeconds(4);
+  private static final int NODES = 2;
+  private static final int SHARDS = 8;
+  private static final int ACCOUNTS = 1_000;
+  private static final int TRANSFERS_AT_ONCE = 24;
+
+  /** Once is enough for a process, however many lives its node has. */
+  private static final AtomicBoolean held = new AtomicBoolean();
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final StringBuilder commands = new StringBuilder();
+  private long transfers;
+
+  private JitWarmup() {}
+
+  /** Takes how many requests a node has answered since it started. */
+  static void noteWork(Path data, long requests) throws IOException {
+    if (requests >= BUSY_REQUESTS && !Files.exists(data.resolve(WAS_BUSY))) {
+      held.set(true);
+      Files.createFile(data.resolve(WAS_BUSY));
+    }
+  }
+
+  /** A node serves just as correctly without, so nothing that goes wrong here is its concern. */
+  static void holdIfDue(Path data) {
+    try {
+      if (Files.exists(data.resolve(WAS_BUSY)) && !held.getAndSet(true)) {
+        new JitWarmup().hold(data.resolve("rehearsal"));
+      }
+    } catch (IOException | StartRefused trouble) {
+      log.info("The rehearsal was cut short: {}", trouble.getMessage());
+    }
+  }
+
+  private void hold(Path scratch) throws IOException {
+    long endNanos = System.nanoTime() + TIME.toNanos();
+    var nodes = new ArrayList<StoreNode>();
+    try {
+      DurableFiles.erase(scratch);
+      ClusterConfig config = scratchCluster();
+      ClusterSecret clusterSecret = ClusterSecret.draw();
+      for (int id = 0; id < NODES; id++) {
+        StoreNode.found(config, id, scratch.resolve("" + id), Optional.empty());
+        nodes.add(
+            StoreNode.start(
+                config,
+                ConfigSource.OPERATOR,
+                true,
+                id,
+                scratch.resolve("" + id),
+                clusterSecret,
+                _ -> {}));
+      }
+      play(config.node(0).client(), endNanos);
+    } finally {
+      nodes.forEach(StoreNode::close);
+      DurableFiles.erase(scratch);
+    }
+  }
+
+  private void play(Address door, long endNanos) throws IOException {
+    try (var socket = new Socket(door.resolve().getAddress(), door.port())) {
+      socket.setSoTimeout((int) TIME.toMillis());
+      var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      while (System.nanoTime() - endNanos < 0) {
+        composeScene();
+        socket.getOutputStream().write(commands.toString().getBytes(US_ASCII));
+        for (String line = ""; !line.equals("+PONG"); ) {
+          line = Optional.ofNullable(replies.readLine()).orElseThrow(EOFException::new);
+        }
+      }
+    }
+  }
+
+  /** A few of the accounts are hot and short of money, so that requests wait and are declined. */
+  private void composeScene() {
+    commands.setLength(0);
+    for (int each = 0; each < TRANSFERS_AT_ONCE; each++) {
+      String id = "t" + transfers++;
+      add(
+          "TXN",
+          id,
+          "ADDMIN",
+          account(),
+          "-9",
+          "0",
+          "ADD",
+          account(),
+          "9",
+          "SET",
+          "{" + id + "}",
+          id);
+    }
+    add("GET", account());
+    add("GET", account());
+    add("MULTI");
+    add("INCRBY", account(), "50");
+    add("SET", account(), "100");
+    add("EXEC");
+    add("PING");
+  }
+
+  private String account() {
+    return "a" + (int) Math.pow(ACCOUNTS, random.nextDouble());
+  }
+
+  private void add(String... words) {
+    commands.append('*').append(words.length).append("\r\n");
+    for (String word : words) {
+      commands.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+    }
+  }
+
+  static ClusterConfig scratchCluster() throws IOException {
+    // The system may offer a port again once it is closed.
+    var free = new LinkedHashSet<Address>();
+    while (free.size() < 2 * NODES) {
+      free.add(freeAddress());
+    }
+    List<ClusterConfig.Member> members = new ArrayList<>();
+    while (!free.isEmpty()) {
+      members.add(new ClusterConfig.Member(free.removeFirst(), free.removeFirst(), false));
+    }
+    return new ClusterConfig(
+        UUID.randomUUID().toString(),
+        SHARDS,
+        members,
+        Tuning.DEFAULT,
+        ClusterIdentity.draw(Tuning.DEFAULT));
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(BACKSTAGE))) {
+      return new Address(BACKSTAGE, socket.getLocalPort());
+    }
+  }
+}

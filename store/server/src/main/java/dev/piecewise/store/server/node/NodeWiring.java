@@ -1,0 +1,219 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.MachineBinding;
+import dev.piecewise.runtime.StorageKind;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.codec.TypeTable;
+import dev.piecewise.store.contracts.placement.Placement;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.Coordinator;
+import dev.piecewise.store.coordinator.CoordinatorSettings;
+import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.Reconciler;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
+import dev.piecewise.store.placement.AutoSplitter;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.placement.PlacementDirectory;
+import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.placement.ReplicaSupervisor;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.replication.ReplicationSettings;
+import dev.piecewise.store.table.TableReplica;
+import dev.piecewise.store.table.TableSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Which machines one node runs, on which threads and disks. This is the only place where the
+ * components' classes meet.
+ */
+final class NodeWiring {
+  private static final String TYPE_NUMBERS = "type-numbers.txt";
+  private static final String SPLITTER = "splitter";
+  private static final Duration WEIGHING_PERIOD = Duration.ofSeconds(2);
+
+  private final ClusterConfig config;
+  private final ShardMap map;
+  private final int node;
+  private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
+
+  NodeWiring(ClusterConfig config, int node) {
+    this.config = config;
+    this.map = config.shardMap();
+    this.node = node;
+  }
+
+  static Codec codec() {
+    return Codec.of(
+        Stream.of(
+                Replication.INTERFACES,
+                TableReplica.INTERFACES,
+                Participant.INTERFACES,
+                Reconciler.INTERFACES,
+                RecoveryPointFetcher.INTERFACES,
+                Coordinator.INTERFACES,
+                NodeAgent.INTERFACES,
+                ReplicaSupervisor.INTERFACES,
+                PlacementDirectory.INTERFACES,
+                AutoSplitter.INTERFACES)
+            .flatMap(List::stream)
+            .toList(),
+        Stream.of(
+                Replication.STORED_TYPES,
+                TableReplica.VALUE_TYPES,
+                Participant.STORED,
+                PlacementDirectory.STORED)
+            .flatMap(List::stream)
+            .toList(),
+        typeTable());
+  }
+
+  static TypeTable typeTable() {
+    try (InputStream table = NodeWiring.class.getResourceAsStream("/" + TYPE_NUMBERS)) {
+      return new TypeTable(
+          "store/server/src/main/resources/" + TYPE_NUMBERS,
+          new String(table.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  List<MachineBinding> bindings(
+      ConfigSource configSource,
+      boolean foundingConfirmed,
+      AddressBook.Listener membership,
+      LongSupplier place,
+      Supplier<List<Integer>> tables) {
+    PlacementSettings placement = config.tuning().placement();
+    var log = ReplicationSettings.standard();
+    var table = TableSettings.savingEvery(config.tuning().saveEvery());
+    var participant =
+        dev.piecewise.store.participant.ParticipantSettings.production(config.retention());
+    var coordinator = CoordinatorSettings.production().withRetention(config.retention());
+    return List.of(
+        bind(
+                Replication.INTERFACES,
+                self -> {
+                  int group = ReplicaGroup.idOf(self.name());
+                  return new Replica(log.staggered(group), place.getAsLong(), group);
+                })
+            .drawingOn(
+                Map.of(
+                    Replication.KEPT_LOG, memory.keptLog, Replication.REPLAY_MEMORY, memory.replay))
+            .storing(StorageKind.SHARED_LOG)
+            .placedWith("shard"),
+        bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
+            .drawingOn(
+                Map.of(TableReplica.UNSAVED, memory.unsaved, TableReplica.CHUNKS, memory.chunks))
+            .storing(StorageKind.ROCKS_DB)
+            .placedWith("shard"),
+        bind(
+                Participant.INTERFACES,
+                self -> new Participant(map, Integer.parseInt(self.name()), participant))
+            .drawingOn(Map.of(Participant.MEMORY, memory.shards))
+            .placedWith("shard"),
+        bind(RecoveryPointFetcher.INTERFACES, _ -> new RecoveryPointFetcher()),
+        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator))
+            .drawingOn(
+                Map.of(
+                    Coordinator.REQUEST_MEMORY,
+                    memory.requests,
+                    Coordinator.RESULT_MEMORY,
+                    memory.results))
+            .countingMail(
+                memory.shards,
+                mail ->
+                    switch (mail) {
+                      case Shard.Voted voted -> voted.vote().resultBytes();
+                      case Shard.VotedWithPosition(var voted, _) -> voted.vote().resultBytes();
+                      default -> 0;
+                    }),
+        bind(
+                NodeAgent.INTERFACES,
+                _ -> new NodeAgent(hostSetting(foundingConfirmed, tables.get()), placement))
+            .storing(StorageKind.SHARED_LOG),
+        bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
+        bind(
+                PlacementDirectory.INTERFACES,
+                _ -> new PlacementDirectory(config.foundingChart(), placement))
+            .placedWith("shard"),
+        bind(
+            AutoSplitter.INTERFACES,
+            self ->
+                self.name().equals(SPLITTER)
+                    ? new AutoSplitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
+                    : new AddressBook(config.nodes().size(), configSource, membership)));
+  }
+
+  long clientMemoryBytes() {
+    return memory.clientBytes;
+  }
+
+  private NodeAgent.Setting hostSetting(boolean foundingConfirmed, List<Integer> tables) {
+    return new NodeAgent.Setting(
+        config.chartOf(config.nodes().size()),
+        foundingConfirmed,
+        config.node(node).addresses(),
+        coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
+        watchers(),
+        tables);
+  }
+
+  private List<Ref<Topology>> watchers() {
+    return Stream.of("addresses", SPLITTER)
+        .filter(name -> !name.equals(SPLITTER) || config.tuning().splitAtKeys() > 0)
+        .map(name -> Placement.WATCHER.at(node, name))
+        .toList();
+  }
+
+  private static MachineBinding bind(
+      List<Interface<?>> faces, Function<Ref<?>, Machine<?>> factory) {
+    return MachineBinding.of(
+        factory, faces.getFirst(), faces.stream().skip(1).toArray(Interface<?>[]::new));
+  }
+
+  /** One for each event loop, so that a client's requests reach theirs without changing threads. */
+  List<Ref<Store.Request>> coordinators() {
+    return IntStream.range(0, eventLoops())
+        .mapToObj(index -> Store.COORDINATOR.at(node, Integer.toString(index)))
+        .toList();
+  }
+
+  /** Those that start with the node. The host creates the rest. */
+  List<Ref<?>> machines() {
+    var machines = new ArrayList<Ref<?>>(coordinators());
+    machines.addAll(watchers());
+    machines.add(RecoveryPointCheck.NOTARY.at(node));
+    machines.add(DirectoryProtocol.HOST.at(node));
+    return machines;
+  }
+
+  /**
+   * Half of the processors, rounded up. The rest are for the network, the disks and the collector.
+   */
+  int eventLoops() {
+    int asked = config.tuning().threads();
+    return asked > 0 ? asked : Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.piecewise.store.server.node;
+
+import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A node's chart as operators see it, in reply to {@code PIECEWISE CHART}.
+ *
+ * @param config every node that has joined, with the address that it last gave
+ * @param directory the nodes of the directory's replicas
+ */
+public record TopologyReport(
+    long epoch,
+    ClusterConfig config,
+    List<Integer> drained,
+    List<Integer> directory,
+    List<Shard> shards,
+    List<Child> children,
+    List<Guest> guests) {
+  /** A node that a move is bringing into a shard or the directory, or once aimed at. */
+  public record Guest(int group, int node) {}
+
+  /** A shard that may have been handed its slots already, though its split has not ended. */
+  public record Child(int id, int parent, int first, List<Integer> replicas) {}
+
+  /**
+   * One shard.
+   *
+   * @param replicas the preferred leader first; during a move, as they were before it
+   * @param moving whether it is being moved or split
+   * @param epoch that of the chart in which it last changed
+   */
+  public record Shard(
+      int id,
+      int first,
+      int last,
+      List<Integer> replicas,
+      boolean moving,
+      boolean pinned,
+      long epoch) {}
+
+  /** The cluster as it was founded, for want of a node to ask. */
+  public static TopologyReport founding(ClusterConfig config) {
+    return of(config.foundingChart(), config);
+  }
+
+  static TopologyReport of(Topology topology, ClusterConfig config) {
+    Set<Integer> changing = topology.changing();
+    var shards = new ArrayList<Shard>();
+    for (ReplicaGroup replicaGroup : topology.shards()) {
+      SlotRange slots = replicaGroup.share().orElseThrow().slots();
+      boolean moving = changing.contains(replicaGroup.id());
+      shards.add(
+          new Shard(
+              replicaGroup.id(),
+              slots.first(),
+              slots.last(),
+              replicaGroup.members(),
+              moving,
+              replicaGroup.pinned(),
+              replicaGroup.epoch()));
+    }
+    var children = new ArrayList<Child>();
+    var guests = new ArrayList<Guest>();
+    for (ReplicaGroup replicaGroup : topology.groups()) {
+      if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Moving moving) {
+        topology
+            .remaining(moving.guests())
+            .forEach(node -> guests.add(new Guest(replicaGroup.id(), node)));
+      }
+      if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Receiving(int parent, int at)) {
+        children.add(new Child(replicaGroup.id(), parent, at, replicaGroup.members()));
+      }
+    }
+    return new TopologyReport(
+        topology.epoch(),
+        config.updatedBy(topology),
+        topology.members().stream()
+            .filter(clusterMember -> clusterMember.role() == ClusterMember.Role.DRAINED)
+            .map(ClusterMember::id)
+            .toList(),
+        topology.group(ReplicaGroup.DIRECTORY).orElseThrow().members(),
+        shards,
+        children,
+        guests);
+  }
+
+  public int shardOf(int slot) {
+    return shards.stream()
+        .filter(shard -> shard.first() <= slot && slot <= shard.last())
+        .findFirst()
+        .orElseThrow()
+        .id();
+  }
+}

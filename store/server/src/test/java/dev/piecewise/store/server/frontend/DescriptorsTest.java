@@ -1,0 +1,52 @@
+package dev.piecewise.store.server.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@link RespServerTest} shows that the limit on clients holds. This shows what it is. */
+@Timeout(120)
+class DescriptorsTest {
+  @Test
+  void clientsLeaveTheDescriptorsThatTheDiskNeeds() throws Exception {
+    assertThat(outputWith(1_024)).endsWith("clients: 256");
+  }
+
+  public static void main(String[] arguments) {
+    var settings =
+        new RespServerSettings(
+            new InetSocketAddress(0),
+            false,
+            Duration.ofHours(1),
+            _ -> false,
+            (_, _) -> Optional.empty(),
+            _ -> new CompletableFuture<>(),
+            0);
+    System.out.println("clients: " + settings.maxClients());
+  }
+
+  private static String outputWith(int descriptors) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "ulimit -n " + descriptors + " && exec \"$@\"",
+                "sh",
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                DescriptorsTest.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output.strip();
+  }
+}

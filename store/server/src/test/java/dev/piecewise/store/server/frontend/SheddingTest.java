@@ -1,0 +1,114 @@
+package dev.piecewise.store.server.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.resp.RespReply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A socket whose coordinator advises it to keep few requests. Its connection is played by hand. */
+class SheddingTest {
+  private static final String TXN = "TXN id ADD a 1\r\n";
+  private static final String REFUSED = "-TRYAGAIN";
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final List<Call> passedOn = new ArrayList<>();
+  private int advice = 2;
+
+  @BeforeEach
+  void connect() {
+    channel.freezeTime();
+    var clientRegistry = new ClientRegistry(1, Long.MAX_VALUE);
+    var shared =
+        new ClientSocket.Shared(
+            new CommandTable(false),
+            clientRegistry,
+            () -> false,
+            (_, _) -> Optional.empty(),
+            _ -> new CompletableFuture<>());
+    var clientSession = new ClientSession(clientRegistry.admit(channel), "client", clientRegistry);
+    channel
+        .pipeline()
+        .addLast(new ClientSocket(channel, clientSession, shared, () -> advice, this::pass));
+  }
+
+  @Test
+  void refusalsKeepTheirPlacesAmongTheReplies() {
+    send(TXN + TXN + TXN + "GET a\r\n" + "SET b 1\r\n" + TXN);
+    assertThat(passedOn).hasSize(3);
+    assertThat(replies()).isEmpty();
+
+    answer("first");
+    assertThat(replies()).containsExactly("+first");
+    answer("second");
+    assertThat(replies()).containsExactly("+second", REFUSED, REFUSED);
+    // A socket that has refused rests, and is not read until that is over.
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runScheduledPendingTasks();
+    send(TXN);
+    answer("third");
+    answer("fourth");
+    assertThat(replies()).containsExactly("+third", REFUSED, "+fourth");
+  }
+
+  @Test
+  void nothingIsRefusedInsideMulti() {
+    send(TXN + TXN + "MULTI\r\nGET a\r\n" + TXN + "EXEC\r\nGET a\r\n");
+    assertThat(passedOn).hasSize(6).endsWith(Call.Control.EXEC);
+  }
+
+  @Test
+  void aSocketThatHasRefusedIsReadAgainAfterAWhile() {
+    send(TXN.repeat(100));
+    assertThat(channel.config().isAutoRead()).isFalse();
+    channel.advanceTimeBy(1, TimeUnit.MINUTES);
+    channel.runScheduledPendingTasks();
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void withoutAdviceALongPipelineIsSlowedAndNotRefused() {
+    advice = Integer.MAX_VALUE;
+    send(TXN.repeat(5_000));
+    assertThat(passedOn).hasSize(5_000);
+    assertThat(channel.config().isAutoRead()).isFalse();
+    passedOn.forEach(_ -> answer("done"));
+    assertThat(replies()).hasSize(5_000).containsOnly("+done");
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  private void pass(SocketProtocol.Input input) {
+    passedOn.addAll(((SocketProtocol.Calls) input).calls());
+  }
+
+  private void send(String requests) {
+    channel.writeInbound(Unpooled.copiedBuffer(requests, US_ASCII));
+  }
+
+  private void answer(String status) {
+    var replied = new SocketProtocol.Replied(new RespReply.Status(status));
+    channel.pipeline().fireUserEventTriggered(new ClientSocket.Delivery(List.of(replied)));
+  }
+
+  /** The first word of each reply since the last call. */
+  private List<String> replies() {
+    var text = new StringBuilder();
+    for (ByteBuf out = channel.readOutbound(); out != null; out = channel.readOutbound()) {
+      text.append(out.toString(US_ASCII));
+      out.release();
+    }
+    return text.toString().lines().map(line -> line.split(" ", -1)[0]).toList();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.table.SizeEstimates;
+import java.util.List;
+
+/**
+ * How one replica copies another's rows. The copier asks for one chunk at a time, which is the flow
+ * control. The source keeps nothing for it: each chunk is cut from the live table.
+ */
+public sealed interface SnapshotTransfer {
+  Interface<SnapshotTransfer> PEER = Interface.of("table peer", SnapshotTransfer.class);
+
+  /** Asks for the rows from a key on, of a table that has applied {@code atLeast} commands. */
+  record ChunkRequest(int copier, Bytes from, long atLeast) implements SnapshotTransfer {}
+
+  /**
+   * All the rows from {@code from} up to but not including {@code to}, of a table at a position,
+   * where the command has that stamp.
+   */
+  record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position, long stamp)
+      implements SnapshotTransfer {
+    public Chunk {
+      rows = List.copyOf(rows);
+    }
+
+    long sizeBytes() {
+      return rows.stream().mapToLong(row -> SizeEstimates.of(row.key(), row.value())).sum();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.piecewise.store.table;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves the client while this replica believes that it leads.
+ *
+ * <p>Queries wait until the log has shown once that the reign is real. A replica that was deposed
+ * before it heard of its election may be anywhere in the log, with copied rows that are ahead of
+ * the rest, and would answer from a table that never existed.
+ */
+final class TableLeader {
+  /** The id of the reign's own confirmation. The client's come after it. */
+  private static final long PROOF = 1;
+
+  private final long number;
+  private final long stamp;
+  private boolean proven;
+  private long proposed;
+  private long written;
+  private Table.ChangeMembers wanted;
+
+  /** What the next write cites. */
+  private List<LogDependency> cited = List.of();
+
+  /** No longer than the client's window of unanswered queries, and empty once proven. */
+  private final List<Table.Query> waiting = new ArrayList<>();
+
+  TableLeader(long number, Context context) {
+    this.number = number;
+    // Incarnations are random. The factors keep reigns apart where they are small numbers too.
+    stamp = (context.incarnation() * 101 + context.self().node()) * 101 + number;
+    reply(new Table.BecameLeader(number), context);
+    if (context.disk().get(Table.TORN) != null) {
+      reply(new Table.Torn(number), context);
+    }
+    ask(new Log.ConfirmLeadership(number, PROOF), context);
+  }
+
+  void serve(Table.Request request, StoredTable table, Context context) {
+    if (request.reign() != number) {
+      return;
+    }
+    switch (request) {
+      case Table.Write write -> {
+        Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
+        ask(
+            new Log.Propose(
+                number, TableBatch.packed(write.changes(), stamp, cited, context.disk())),
+            context);
+        cited = List.of();
+      }
+      case Table.DependOn dependOn -> cited = dependOn.cited();
+      case Table.Query query when proven -> answer(query, table, context);
+      case Table.Query query -> waiting.add(query);
+      case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
+      case Table.ConfirmLeadership confirmLeadership ->
+          ask(new Log.ConfirmLeadership(number, PROOF + confirmLeadership.number()), context);
+      case Table.KeepLeadership(_, boolean keep) ->
+          ask(new Log.KeepLeadership(number, keep), context);
+      case Table.ChangeMembers change -> {
+        wanted = change;
+        ask(new Log.ChangeMembers(number, change.members(), change.epoch()), context);
+      }
+    }
+  }
+
+  /** The reign's next proposal has committed, and is in the table. */
+  void applied(Context context) {
+    Require.ofSender(written < proposed, "only a reign's own proposals are applied during it");
+    reply(new Table.Written(number, ++written), context);
+  }
+
+  void confirmed(Log.LeadershipConfirmed leadershipConfirmed, StoredTable table, Context context) {
+    Require.ofSender(leadershipConfirmed.reign() == number, "only the current reign is confirmed");
+    proven = true;
+    waiting.forEach(query -> answer(query, table, context));
+    waiting.clear();
+    if (leadershipConfirmed.id() > PROOF) {
+      reply(new Table.LeadershipConfirmed(number, leadershipConfirmed.id() - PROOF), context);
+    }
+  }
+
+  /** A chunk that is not full ends its copy, so the log need not hear of it. */
+  void sent(SnapshotTransfer.Chunk chunk, int copier, Context context) {
+    if (chunk.sizeBytes() >= TableSettings.LEAST_CHUNK_BYTES) {
+      ask(new Log.SnapshotChunkSent(number, copier, chunk.from(), chunk.position()), context);
+    }
+  }
+
+  void membersChanged(List<Integer> members, long epoch, Context context) {
+    // A later request may have crossed this answer.
+    if (new Table.ChangeMembers(number, members, epoch).equals(wanted)) {
+      wanted = null;
+      reply(new Table.MembersChanged(number, members, epoch), context);
+    }
+  }
+
+  private void answer(Table.Query query, StoredTable table, Context context) {
+    reply(new Table.Rows(number, query.id(), table.answer(query, context.disk())), context);
+  }
+
+  private static void ask(Log.Request request, Context context) {
+    context.send(context.self(Log.REPLICA), request);
+  }
+
+  private static void reply(Table.Reply reply, Context context) {
+    context.send(context.self(Table.CLIENT), reply);
+  }
+}

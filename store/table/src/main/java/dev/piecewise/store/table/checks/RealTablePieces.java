@@ -1,0 +1,48 @@
+package dev.piecewise.store.table.checks;
+
+import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.table.SnapshotTransfer;
+import dev.piecewise.store.table.TableReplica;
+import dev.piecewise.store.table.TableSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** The production table as a piece, with settings so small that short runs save and copy. */
+public final class RealTablePieces {
+  private static final Duration ANY_TIME = Duration.ofSeconds(1);
+
+  private RealTablePieces() {}
+
+  /** One row to a chunk, and two tries for each. */
+  public static TableSettings tiny(int saveAfterCommands) {
+    return tiny(saveAfterCommands, Long.MAX_VALUE);
+  }
+
+  /** The same, but each row uses up a burst, so copies wait for timers. */
+  static TableSettings throttled(long saveAfterCommands) {
+    return tiny(saveAfterCommands, 1);
+  }
+
+  private static TableSettings tiny(long saveAfterCommands, long burstBytes) {
+    return new TableSettings(
+        saveAfterCommands, Long.MAX_VALUE, ANY_TIME, 1, ANY_TIME, 2, burstBytes, ANY_TIME);
+  }
+
+  public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
+    Piece piece =
+        Piece.real("table")
+            .bind(
+                _ -> new TableReplica(settings), Table.REPLICA, Log.CLIENT, SnapshotTransfer.PEER);
+    for (int node : nodes) {
+      piece = piece.start(Table.REPLICA.at(node, name));
+    }
+    return piece;
+  }
+
+  /** Replicas on a log, real or model, with only the table's own interface showing. */
+  public static Piece stacked(Piece replicas, Piece log) {
+    return replicas.and(log).hide(Log.REPLICA, Log.CLIENT, SnapshotTransfer.PEER);
+  }
+}
