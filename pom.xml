@@ -22,12 +22,15 @@
     <module>store/placement</module>
     <module>store/server</module>
     <module>store/proof</module>
-    <module>audit</module>
+    <module>store/client</module>
+    <module>store/admin</module>
+    <module>testing/audit</module>
     <module>examples</module>
     <module>examples/microraft</module>
     <module>cli</module>
-    <module>fuzz</module>
-    <module>mutants</module>
+    <module>testing/system-tests</module>
+    <module>testing/fuzz</module>
+    <module>testing/mutants</module>
   </modules>
 
   <properties>
@@ -94,7 +97,22 @@
       </dependency>
       <dependency>
         <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
         <artifactId>piecewise-audit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piecewise</groupId>
+        <artifactId>piecewise-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-audit</artifactId>
     </dependency>
     <dependency>
@@ -39,37 +43,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
-    <dependency>
-      <groupId>redis.clients</groupId>
-      <artifactId>jedis</artifactId>
-      <version>8.0.2</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.lettuce</groupId>
-      <artifactId>lettuce-core</artifactId>
-      <version>7.9.0.RELEASE</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
     <plugins>
-      <!-- Every verb and node that a test starts has this secret, unless the test names another. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <environmentVariables>
-            <PIECEWISE_SECRET_FILE>${project.basedir}/src/test/resources/secret-for-tests</PIECEWISE_SECRET_FILE>
-          </environmentVariables>
-        </configuration>
-      </plugin>
       <!-- Gathers every jar in target/lib, so that a built tree runs without Maven. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

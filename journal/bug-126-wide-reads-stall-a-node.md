@@ -90,7 +90,7 @@ So it got rid of about 50 connections a second, and a new `SET` waited behind th
 A hundred clients that each pipelined a hundred reads of a hundred keys, and read the replies, had all 15,000 served on two cores.
 
 **Not covered.** Others are still delayed while such a crowd is there, and for up to about 11 s afterwards. An independent test found no deadlock or wrong reply among living clients, but that a crowd of wide `MSET`s still stalls a node for 17 to 33 s after it has gone.
-The same two rules could be tried for writes. `known-issues/run B126` runs [wide-writes-stall-a-node.py](../known-issues/scripts/wide-writes-stall-a-node.py), which is expected to fail.
+The same two rules could be tried for writes. `known-issues/run B126` runs [wide-writes-stall-a-node.py](../testing/known-issues/scripts/wide-writes-stall-a-node.py), which is expected to fail.
 
 **Tests.** `WideReadsTest.aCrowdsWideReadsAreRefusedOnceTheyHaveHadNoTurnForFourSeconds` fails without the first part, and the other three tests there guard what must still wait.
 `ClientSocketTest.onACrowdedNodeWhatFollowsAWideReadIsParsedOnlyOnceThatIsAnswered` fails without the second.

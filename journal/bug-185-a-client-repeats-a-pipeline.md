@@ -17,4 +17,4 @@ An independent test broke the first version, which had only the first rule, with
 **What remains.** A client with go-redis's rule that does not give that name still repeats a write which the node had not read when it refused. Only the bare word in every reply would close that, at the same cost to all clients.
 Refusing the commands behind a refused one is no fix, since a node cannot see where a pipeline ends.
 
-**Tests.** `FrontDoorTest` has one for each rule. For the remainder, `known-issues/run B185` runs [pipeline-is-sent-again.py](../known-issues/scripts/pipeline-is-sent-again.py), which follows go-redis's rule and is expected to fail.
+**Tests.** `FrontDoorTest` has one for each rule. For the remainder, `known-issues/run B185` runs [pipeline-is-sent-again.py](../testing/known-issues/scripts/pipeline-is-sent-again.py), which follows go-redis's rule and is expected to fail.

@@ -21,10 +21,10 @@ It needs only that the survivor has missed an era, as a restored backup always h
 **Review.** An independent test broke the first version in two ways: with a recovery that had not needed to force the directory, and with new nodes that had got the old ids. The first is fixed, and so is the topology's part of the second.
 
 **What remains.** The check of the promises found that such nodes, if they are most of a shard in their own history, confirm their own clients' writes for a second or two after they wake. Those are lost.
-To them it is a partition from a minority, during which a shard must serve, so a wait after a pause would only narrow that. [given-up-nodes-confirm-as-they-wake.py](../known-issues/scripts/given-up-nodes-confirm-as-they-wake.py) shows it.
+To them it is a partition from a minority, during which a shard must serve, so a wait after a pause would only narrow that. [given-up-nodes-confirm-as-they-wake.py](../testing/known-issues/scripts/given-up-nodes-confirm-as-they-wake.py) shows it.
 
 Ids are counted on from the restored topology, so new nodes can get those of the nodes that were given up. While the new ones run, the old ones are hung up on, are never cured, and serve their own clients. While they are down, the old ones can take their places and stop a shard.
-`known-issues/run B189` runs [given-up-nodes-whose-ids-are-reused.py](../known-issues/scripts/given-up-nodes-whose-ids-are-reused.py), which is expected to fail. The fix left to try is a random name for each joining, which the handshake checks.
+`known-issues/run B189` runs [given-up-nodes-whose-ids-are-reused.py](../testing/known-issues/scripts/given-up-nodes-whose-ids-are-reused.py), which is expected to fail. The fix left to try is a random name for each joining, which the handshake checks.
 If the history that was given up had a recovery of its own, and had removed the restored nodes, each side ignores the other, and both serve. Only clocks could choose between them, and a wrong one would erase the true history.
 Nodes that joined after snapshots which went back in place are [B16's remainder](bug-16-abandoned-history.md), unless `recover` has forced the directory or removed them.
 The last repair has been read by an independent test, but not attacked.

@@ -10,4 +10,4 @@ A second independent test found that Redisson also resends a refused command of 
 
 **Why it has no fix.** A plain write has no id, so its copy cannot be told from a new one. An earlier `-INDOUBT` would help only a single command on a node that is not itself paused, and would leave more writes in doubt. A paused Redis has the same effect.
 
-**Test.** `known-issues/run B194` runs [client-times-out-and-resends.py](../known-issues/scripts/client-times-out-and-resends.py), which is expected to fail.
+**Test.** `known-issues/run B194` runs [client-times-out-and-resends.py](../testing/known-issues/scripts/client-times-out-and-resends.py), which is expected to fail.

@@ -9,4 +9,4 @@
 **What was tried.** A move that begins only once the leader has heard each newcomer spares the nodes that were long dead, and no others. It was taken out again, since the long traces of two older bugs that lost data no longer ran as they had, and there was no time to search for new ones.
 To log in the topology that a move's order has been given would spare all moves that never began, and was not tried.
 
-**Test.** `known-issues/run B197` runs [restart-waits-for-a-dead-newcomer.py](../known-issues/scripts/restart-waits-for-a-dead-newcomer.py), which is expected to fail.
+**Test.** `known-issues/run B197` runs [restart-waits-for-a-dead-newcomer.py](../testing/known-issues/scripts/restart-waits-for-a-dead-newcomer.py), which is expected to fail.

@@ -8,4 +8,4 @@
 
 **The fix left to try.** The coordinator could try such a request again until its own patience ends. That would only raise the number of clients that it takes, and would make [B194](bug-194-clients-time-out-and-resend.md) likelier, which is worse. It was not tried.
 
-**Test.** `known-issues/run B198` runs [hot-keys-are-refused-early.py](../known-issues/scripts/hot-keys-are-refused-early.py), which is expected to fail.
+**Test.** `known-issues/run B198` runs [hot-keys-are-refused-early.py](../testing/known-issues/scripts/hot-keys-are-refused-early.py), which is expected to fail.

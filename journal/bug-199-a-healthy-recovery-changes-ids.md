@@ -6,4 +6,4 @@
 
 **Cause.** It is the cost of [B186's fix](bug-186-splits-made-again-with-other-children.md). A cluster whose logs have all gone back in place looks healthy too, and its parents may remember splits that the topology has lost. The drawn id is what lets them refuse an operator's split until `recover` has made those again.
 
-**Test.** `known-issues/run B199` runs [healthy-recovery-changes-ids.py](../known-issues/scripts/healthy-recovery-changes-ids.py), which is expected to fail.
+**Test.** `known-issues/run B199` runs [healthy-recovery-changes-ids.py](../testing/known-issues/scripts/healthy-recovery-changes-ids.py), which is expected to fail.

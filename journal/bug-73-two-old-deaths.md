@@ -27,7 +27,7 @@ or a new node. Six traces were edited to name the new field, and `NodeTest` expe
 Some limit is needed. Of five nodes, let two be absent, return, and be given the directory and the shard, and then restore the other three and cut them off. They see what they would see after a power cut. So either
 they wait, or the two that returned can never replace a node of the directory, which then has no spare at all.
 
-**The test of the remainder.** `known-issues/run B73` runs [two-old-deaths.py](../known-issues/scripts/two-old-deaths.py) on six nodes, which is expected to fail.
+**The test of the remainder.** `known-issues/run B73` runs [two-old-deaths.py](../testing/known-issues/scripts/two-old-deaths.py) on six nodes, which is expected to fail.
 
 **The fix left to try.** Let the operator choose that loss of spares in a small cluster. Or let the directory take one returned node, which the argument allows as it allows one new node; a cluster of five would then keep a spare for one
 death, though not for a second.

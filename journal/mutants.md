@@ -1,7 +1,7 @@
 # Bugs that nobody chose
 
 **The problem.** Whoever plants a bug has a promise in mind, and so a check. The catalogue cannot show a promise that we forgot to make.
-PIT's mutants can: [`./piecewise mutants`](../mutants/README.md) draws them at random, and gives the checks alone 120 s on two threads for each.
+PIT's mutants can: [`./piecewise mutants`](../testing/mutants/README.md) draws them at random, and gives the checks alone 120 s on two threads for each.
 
 PIT's own runner was not used. It wants JUnit tests, takes a timeout for a kill, and would not replay a trace. Its engine is a library here.
 
@@ -30,7 +30,7 @@ store changed between them too**, so the columns differ for two reasons. Samplin
 The third draw is the fair score: of its 262 mutants that no earlier draw had, 189 were killed (72%). The unchanged code held in all 18 runs.
 Many kills are cheap: 34 of the 218 are exceptions. The classes are one person's reading, and pacing is the generous one: a mutant is there if it
 breaks no promise that we make, though it may ruin the latency. Over half of those are in the coordinator and the locks, whose overload control and
-fairness no check judges. [The rows](../mutants/results) have every mutant.
+fairness no check judges. [The rows](../testing/mutants/results) have every mutant.
 
 ## What the gaps were
 

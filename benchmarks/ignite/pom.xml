@@ -18,7 +18,6 @@
     <dependency>
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-cli</artifactId>
-      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.ignite</groupId>

@@ -1,5 +1,6 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.store.admin.Exit;
 import picocli.CommandLine.Command;
 
 /** Only a line of help: the launcher script builds and runs that module itself. */

@@ -1,5 +1,6 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.store.admin.Exit;
 import picocli.CommandLine.Command;
 
 /** Only the help text: the launcher script runs the tests itself, through Maven. */

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
-import dev.piecewise.audit.wire.Reply;
-import dev.piecewise.audit.wire.Resp;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.client.Resp;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package dev.piecewise.ignite;
 
-import dev.piecewise.cli.Exit;
-import dev.piecewise.cli.cluster.Folders;
+import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.Folders;
 import dev.piecewise.store.server.node.ResourceUsage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

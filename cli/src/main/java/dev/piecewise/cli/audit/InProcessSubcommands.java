@@ -2,7 +2,7 @@ package dev.piecewise.cli.audit;
 
 import dev.piecewise.audit.operator.Subcommands;
 import dev.piecewise.cli.Piecewise;
-import dev.piecewise.cli.cluster.SecretFile;
+import dev.piecewise.store.admin.SecretFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.piecewise.cli.audit;
 
 import dev.piecewise.audit.operator.Subcommands;
-import dev.piecewise.cli.Exit;
-import dev.piecewise.cli.cluster.Ports;
+import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.Ports;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.piecewise.cli.audit;
 
 import dev.piecewise.audit.faults.Fault;
 import dev.piecewise.audit.trial.Plan;
-import dev.piecewise.cli.Exit;
+import dev.piecewise.store.admin.Exit;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.cli.cluster.ClusterSnapshot;
+import dev.piecewise.store.admin.ClusterSnapshot;
 import dev.piecewise.store.server.node.NodeReport;
 import java.io.PrintWriter;
 import java.time.Duration;

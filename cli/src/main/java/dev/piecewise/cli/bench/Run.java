@@ -7,7 +7,7 @@ import dev.piecewise.audit.ledger.RetryPolicy;
 import dev.piecewise.audit.ledger.SideLoad;
 import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Traffic;
-import dev.piecewise.cli.cluster.ClusterSnapshot;
+import dev.piecewise.store.admin.ClusterSnapshot;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;

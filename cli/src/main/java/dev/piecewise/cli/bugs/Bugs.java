@@ -2,8 +2,8 @@ package dev.piecewise.cli.bugs;
 
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
-import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.Piecewise;
+import dev.piecewise.store.admin.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

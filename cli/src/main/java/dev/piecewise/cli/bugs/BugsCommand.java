@@ -7,7 +7,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
-import dev.piecewise.cli.Exit;
+import dev.piecewise.store.admin.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

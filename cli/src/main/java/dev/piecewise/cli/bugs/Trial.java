@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.plant.Overlay;
-import dev.piecewise.cli.Exit;
+import dev.piecewise.store.admin.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

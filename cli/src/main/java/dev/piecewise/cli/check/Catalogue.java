@@ -4,7 +4,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.cli.Exit;
+import dev.piecewise.store.admin.Exit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

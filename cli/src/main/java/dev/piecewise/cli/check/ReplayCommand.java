@@ -9,7 +9,7 @@ import dev.piecewise.checker.conform.ViolationExcerpt;
 import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
-import dev.piecewise.cli.Exit;
+import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.proof.conform.StoreRecording;
 import java.io.IOException;
 import java.nio.file.Files;

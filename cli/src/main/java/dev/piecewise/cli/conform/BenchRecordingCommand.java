@@ -2,11 +2,11 @@ package dev.piecewise.cli.conform;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.cli.Durations;
-import dev.piecewise.cli.Exit;
 import dev.piecewise.cli.bench.BenchCommand;
-import dev.piecewise.cli.cluster.LocalCluster;
-import dev.piecewise.cli.cluster.ScratchCluster;
-import dev.piecewise.cli.cluster.ShapeOptions;
+import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.LocalCluster;
+import dev.piecewise.store.admin.ScratchCluster;
+import dev.piecewise.store.admin.ShapeOptions;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

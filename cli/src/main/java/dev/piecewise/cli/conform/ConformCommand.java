@@ -1,8 +1,8 @@
 package dev.piecewise.cli.conform;
 
-import dev.piecewise.cli.Exit;
-import dev.piecewise.cli.cluster.ClusterFolder;
-import dev.piecewise.cli.cluster.Folders;
+import dev.piecewise.store.admin.ClusterFolder;
+import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.Folders;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.piecewise</groupId>
+    <artifactId>piecewise</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>piecewise-admin</artifactId>
+  <description>The node and the operator's subcommands.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-audit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

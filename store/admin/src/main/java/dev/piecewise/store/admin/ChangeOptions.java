@@ -1,0 +1,66 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.server.node.ChangeReport;
+import dev.piecewise.store.server.node.Json;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The flags of every verb that reshards, and what those verbs do alike. */
+final class ChangeOptions {
+  /** A new leader or replica takes a moment to show. */
+  private static final Duration SETTLING = Duration.ofSeconds(5);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Mixin private TargetOptions target;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "1h",
+      description = "Stops waiting, with exit code 3. The change goes on. Default: 1h.")
+  private Duration timeout;
+
+  @Option(names = "--json", description = "Prints the outcome as one JSON document.")
+  private boolean json;
+
+  Optional<LocalCluster> local() {
+    return target.local();
+  }
+
+  /** Returns once the change has been made, and says so. */
+  int make(List<?> words, Function<ChangeReport, String> sentence) throws InterruptedException {
+    ClusterSnapshot before = ClusterSnapshot.of(target.config());
+    ChangeReport changeReport = new ChangeSubmission(words, target.secret()).put(before, timeout);
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(changeReport));
+    }
+    ChangeSubmission.requireDone(changeReport);
+    awaitSettled(before);
+    if (!json) {
+      out.println(sentence.apply(changeReport));
+    }
+    return Exit.HELD;
+  }
+
+  /** Waits until each shard that has changed has a leader, and its running replicas all count. */
+  private static void awaitSettled(ClusterSnapshot before) throws InterruptedException {
+    Instant deadline = Instant.now().plus(SETTLING);
+    while (!ClusterSnapshot.of(before.config()).hasSettledSince(before.atlas())
+        && Instant.now().isBefore(deadline)) {
+      Thread.sleep(POLL);
+    }
+  }
+}

@@ -1,0 +1,379 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.admin.Status.Health;
+import dev.piecewise.store.admin.Status.Life;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.NodeReport.Replica;
+import dev.piecewise.store.server.node.TopologyReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * What each node said of itself just now, by id, and what follows for the cluster.
+ *
+ * @param config with every node that has joined
+ * @param atlas the latest that any of them has; the founding one if none answers
+ * @param unreached the nodes that gave no answer but are known to run; see {@link #withUnreached}
+ */
+public record ClusterSnapshot(
+    ClusterConfig config,
+    TopologyReport atlas,
+    Map<Integer, NodeReport> reports,
+    List<Integer> unreached) {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  /** Learns from one node who the others are. */
+  static ClusterConfig configAt(Address node) {
+    return ask(node, "CONFIG", ClusterConfig.class, SILENCE)
+        .orElseThrow(() -> new Exit(Exit.FAILED, "no Piecewise node answers at " + node + "."));
+  }
+
+  public static ClusterSnapshot of(ClusterConfig config) {
+    return of(config, SILENCE);
+  }
+
+  /** Asks all nodes at once, and then any more that they know of. */
+  public static ClusterSnapshot of(ClusterConfig given, Duration patience) {
+    Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
+    askAll(given, idsFrom(0, given), patience, reports);
+    TopologyReport topologyReport = latestAtlas(given, patience, reports);
+    int known = given.nodes().size();
+    ClusterConfig config = given.joinedBy(topologyReport.config());
+    reports.keySet().removeIf(id -> config.node(id).removed());
+    askAll(config, idsFrom(known, config), patience, reports);
+    return new ClusterSnapshot(config, topologyReport, reports, List.of());
+  }
+
+  /**
+   * Finds the silent nodes that others still hear from. Those are asked again after a wait, since a
+   * node may have stopped just before this survey.
+   */
+  ClusterSnapshot withUnreached() {
+    List<Integer> witnesses =
+        reports.keySet().stream().filter(id -> !silentHeardBy(reports.get(id)).isEmpty()).toList();
+    if (witnesses.isEmpty()) {
+      return this;
+    }
+    try {
+      Thread.sleep(SILENCE);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    Map<Integer, NodeReport> later = new ConcurrentSkipListMap<>();
+    askAll(config, witnesses, SILENCE, later);
+    List<Integer> heard =
+        later.values().stream()
+            .flatMap(it -> silentHeardBy(it).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return new ClusterSnapshot(config, atlas, reports, heard);
+  }
+
+  private List<Integer> silentHeardBy(NodeReport report) {
+    List<Integer> ids = config.ids();
+    return report.heard().stream()
+        .filter(id -> ids.contains(id) && !reports.containsKey(id))
+        .toList();
+  }
+
+  /** A diagnosis of an outage may advise to give nodes up, and so must know which of them run. */
+  ClusterSnapshot forDiagnosis() {
+    Status status = status();
+    boolean outage =
+        status.directoryState() == Health.UNAVAILABLE || status.count(Health.UNAVAILABLE) > 0;
+    return outage ? withUnreached() : this;
+  }
+
+  /**
+   * A node may have died or lost its disk since it reported. It then counts as silent, or its
+   * report would make the shards of an older map look healthy.
+   */
+  private static TopologyReport latestAtlas(
+      ClusterConfig config, Duration patience, Map<Integer, NodeReport> reports) {
+    var newestFirst = Comparator.comparing(NodeReport::epoch).reversed();
+    for (NodeReport report : reports.values().stream().sorted(newestFirst).toList()) {
+      if (report.epoch() < 0) {
+        break;
+      }
+      Optional<TopologyReport> atlas =
+          ask(config.node(report.id()).client(), "CHART", TopologyReport.class, patience);
+      if (atlas.isPresent() && atlas.get().epoch() >= report.epoch()) {
+        return atlas.get();
+      }
+      reports.remove(report.id());
+    }
+    return TopologyReport.founding(config);
+  }
+
+  private static List<Integer> idsFrom(int first, ClusterConfig config) {
+    return config.ids().stream().filter(id -> id >= first).toList();
+  }
+
+  /** A stranger at a node's address counts as silence. */
+  private static void askAll(
+      ClusterConfig config,
+      List<Integer> ids,
+      Duration patience,
+      Map<Integer, NodeReport> reports) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int id : ids) {
+        threads.execute(
+            () ->
+                ask(config.node(id).client(), "NODE", NodeReport.class, patience)
+                    .filter(report -> config.matches(report.identity()) && report.id() == id)
+                    .ifPresent(report -> reports.put(id, report)));
+      }
+    }
+  }
+
+  private static <T> Optional<T> ask(
+      Address node, String question, Class<T> answer, Duration patience) {
+    try (var client = new Client(node.resolve(), patience)) {
+      return client.call("PIECEWISE", question) instanceof Reply.Bulk(String json)
+          ? Optional.of(Json.read(json, answer))
+          : Optional.empty();
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** As much as a client may know. */
+  public Cluster forClients() {
+    return new Cluster(
+        config.ids().stream().map(id -> config.node(id).client().resolve()).toList(),
+        atlas::shardOf);
+  }
+
+  /** Asks only these nodes, so that no other one's silence costs time. */
+  static Map<Integer, NodeReport> reportsOf(ClusterConfig config, List<Integer> ids) {
+    Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
+    askAll(config, ids, SILENCE, reports);
+    return reports;
+  }
+
+  public Status status() {
+    return status(_ -> Optional.empty(), _ -> null);
+  }
+
+  /** The status, with what is known by other means of nodes that did not answer. */
+  Status status(IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
+    Map<Integer, Replica> directory = new TreeMap<>();
+    Map<Integer, Map<Integer, Replica>> byShard = new TreeMap<>();
+    long inDoubt = 0;
+    long orphaned = 0;
+    for (NodeReport report : reports.values()) {
+      Optional.ofNullable(report.directory()).ifPresent(it -> directory.put(report.id(), it));
+      for (Replica replica : report.replicas()) {
+        byShard.computeIfAbsent(replica.shard(), _ -> new TreeMap<>()).put(report.id(), replica);
+        inDoubt += replica.inDoubt();
+        orphaned += replica.orphaned();
+      }
+    }
+    Verdict ofDirectory = judge(ReplicaGroup.DIRECTORY, atlas.directory(), true, directory);
+    return new Status(
+        config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
+        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
+        leaderAmong(directory).orElse(null),
+        atlas.directory().stream().sorted().toList(),
+        ofDirectory.health(),
+        ofDirectory.health() == Health.UNAVAILABLE
+            ? ofDirectory.diagnosis().withUnconfirmedTopology()
+            : ofDirectory.diagnosis(),
+        inDoubt,
+        orphaned);
+  }
+
+  private Status.Node node(int id, IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
+    Address client = config.node(id).client();
+    Address peer = config.node(id).peer();
+    NodeReport report = reports.get(id);
+    boolean drained = atlas.drained().contains(id);
+    if (report == null) {
+      String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
+      return new Status.Node(
+          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false);
+    }
+    Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
+    return new Status.Node(
+        id,
+        client,
+        peer,
+        report.pid(),
+        report.data(),
+        report.diskHung() ? Life.DOWN : life,
+        report.coordinated(),
+        drained,
+        report.diskHung());
+  }
+
+  /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
+  boolean hasSettledSince(TopologyReport before) {
+    Status status = status();
+    return atlas.shards().stream()
+        .filter(shard -> !shard.moving() && !before.shards().contains(shard))
+        .allMatch(
+            shard -> {
+              Health health = status.ownerOf(shard.first()).state();
+              boolean whole =
+                  reports.keySet().containsAll(shard.replicas())
+                      && shard.replicas().size() >= config.replicas();
+              return whole ? health == Health.HEALTHY : health != Health.UNAVAILABLE;
+            });
+  }
+
+  /** Whether the directory or any shard still has a removed node among its members. */
+  boolean listsRemovedNodes() {
+    return Stream.concat(
+            atlas.directory().stream(),
+            atlas.shards().stream().flatMap(it -> it.replicas().stream()))
+        .anyMatch(node -> config.node(node).removed());
+  }
+
+  /** A deposed leader may not know it yet, but its successor has a higher term. */
+  private static Optional<Integer> leaderAmong(Map<Integer, Replica> byNode) {
+    return byNode.keySet().stream()
+        .filter(node -> byNode.get(node).serving())
+        .max(Comparator.comparing(node -> byNode.get(node).term()));
+  }
+
+  private Status.Shard shard(
+      TopologyReport.Shard shard, Map<Integer, Map<Integer, Replica>> byShard) {
+    Map<Integer, Replica> byNode = byShard.getOrDefault(shard.id(), Map.of());
+    Verdict verdict = judge(shard.id(), shard.replicas(), shard.moving(), byNode);
+    for (TopologyReport.Child child : atlas.children()) {
+      if (child.parent() == shard.id() && verdict.health() != Health.UNAVAILABLE) {
+        verdict = outageOf(child, byShard.getOrDefault(child.id(), Map.of())).orElse(verdict);
+      }
+    }
+    // Its former nodes may go back to old disks only once the new ones know that the move is over.
+    boolean ending =
+        verdict.health() == Health.HEALTHY
+            && shard.replicas().stream().anyMatch(id -> reports.get(id).epoch() < shard.epoch());
+    boolean moving = ending || (shard.moving() && verdict.health() != Health.UNAVAILABLE);
+    return new Status.Shard(
+        shard.id(),
+        List.of(List.of(shard.first(), shard.last())),
+        shard.replicas().stream().sorted().toList(),
+        leaderAmong(byNode).orElse(null),
+        moving ? Health.MOVING : verdict.health(),
+        shard.pinned(),
+        moving ? null : verdict.diagnosis());
+  }
+
+  /** The diagnosis is null if the group is healthy. */
+  private record Verdict(Health health, Diagnosis diagnosis) {}
+
+  /** No replica of a child serves before it has its slots, so only its quorum can be judged. */
+  private Optional<Verdict> outageOf(TopologyReport.Child child, Map<Integer, Replica> byNode) {
+    Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
+    child.replicas().forEach(id -> conditions.put(id, conditionOn(id, byNode, Optional.empty())));
+    long counting = conditions.values().stream().filter(it -> it.countsTowardsQuorum()).count();
+    long voters = child.replicas().stream().filter(id -> !config.node(id).removed()).count();
+    return 2 * counting > voters
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
+  }
+
+  private Verdict judge(
+      int group, List<Integer> members, boolean mayBeMoving, Map<Integer, Replica> byNode) {
+    Optional<Replica> leader = leaderAmong(byNode).map(byNode::get);
+    Map<Integer, ReplicaCondition> conditions = new TreeMap<>();
+    members.forEach(node -> conditions.put(node, conditionOn(node, byNode, leader)));
+    // During a move, the chart cannot say which of the old and new replicas are the members.
+    long counting =
+        byNode.keySet().stream()
+            .filter(node -> mayBeMoving || members.contains(node))
+            .filter(node -> conditionOn(node, byNode, leader).countsTowardsQuorum())
+            .count();
+    // A member that was declared lost no longer counts towards a majority, but is still missed.
+    long voters = members.stream().filter(node -> !config.node(node).removed()).count();
+    if (leader.isEmpty() || 2 * counting <= voters) {
+      guestsOf(group)
+          .filter(node -> reports.containsKey(node) && reports.get(node).diskHung())
+          .forEach(node -> conditions.put(node, ReplicaCondition.DISK_HUNG));
+      Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+      if (!conditions.containsValue(ReplicaCondition.DOWN)
+          && !reports.isEmpty()
+          && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
+        return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
+      }
+      Optional<NodeReport> estranged =
+          members.stream()
+              .filter(reports::containsKey)
+              .map(reports::get)
+              .filter(it -> !it.strangers().isEmpty())
+              .findFirst();
+      if (estranged.isPresent()) {
+        return new Verdict(
+            Health.UNAVAILABLE,
+            diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
+      }
+      boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
+      List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
+      List<Integer> awaited =
+          Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
+      boolean needsAll = !guests.isEmpty() || (allRun && counting == 0 && voters == 1);
+      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
+    }
+    boolean whole =
+        members.size() >= config.replicas()
+            && conditions.values().stream().allMatch(ReplicaCondition.WELL::equals);
+    return whole
+        ? new Verdict(Health.HEALTHY, null)
+        : new Verdict(Health.DEGRADED, Diagnosis.ofDegraded(conditions, config.replicas()));
+  }
+
+  private Stream<Integer> guestsOf(int group) {
+    return atlas.guests().stream()
+        .filter(it -> it.group() == group)
+        .map(TopologyReport.Guest::node);
+  }
+
+  private boolean isSilent(int node) {
+    return !reports.containsKey(node) && !unreached.contains(node);
+  }
+
+  /** The silent nodes whose topology any of these has yet to hear. */
+  private List<Integer> awaitedBy(List<Integer> nodes) {
+    return nodes.stream()
+        .filter(reports::containsKey)
+        .flatMap(node -> reports.get(node).awaited().stream())
+        // A node without a topology goes by its description, which may list removed nodes.
+        .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
+        .filter(this::isSilent)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private ReplicaCondition conditionOn(
+      int node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
+    if (config.node(node).removed()) {
+      return ReplicaCondition.REMOVED;
+    } else if (unreached.contains(node)) {
+      return ReplicaCondition.UNREACHED;
+    }
+    return reports.containsKey(node)
+        ? ReplicaCondition.of(reports.get(node), byNode, leader)
+        : ReplicaCondition.DOWN;
+  }
+}

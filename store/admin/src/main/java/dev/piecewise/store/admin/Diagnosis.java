@@ -1,0 +1,242 @@
+package dev.piecewise.store.admin;
+
+import static dev.piecewise.store.admin.ReplicaCondition.COPIED_LOG;
+import static dev.piecewise.store.admin.ReplicaCondition.COPYING;
+import static dev.piecewise.store.admin.ReplicaCondition.CUT_OFF;
+import static dev.piecewise.store.admin.ReplicaCondition.DISK_HUNG;
+import static dev.piecewise.store.admin.ReplicaCondition.DOWN;
+import static dev.piecewise.store.admin.ReplicaCondition.FENCED;
+import static dev.piecewise.store.admin.ReplicaCondition.NO_LOG;
+import static dev.piecewise.store.admin.ReplicaCondition.OLD_LOG;
+import static dev.piecewise.store.admin.ReplicaCondition.REMOVED;
+import static dev.piecewise.store.admin.ReplicaCondition.RESTARTED;
+import static dev.piecewise.store.admin.ReplicaCondition.UNCORROBORATED;
+import static dev.piecewise.store.admin.ReplicaCondition.UNREACHED;
+import static dev.piecewise.store.admin.ReplicaCondition.WELL;
+
+import dev.piecewise.store.server.node.TopologyReport;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Why a shard or the directory is unavailable or degraded, and what would cure it.
+ *
+ * @param causes the members that are not well, by what is wrong with them
+ * @param reason the same as a sentence
+ * @param cure one or more sentences
+ */
+public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
+  /** For a group that does not serve. Takes the condition of each member, by node. */
+  static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {
+    var causes = causesIn(members);
+    String reason =
+        causes.isEmpty() ? "Its replicas all run, but have elected no leader." : describe(causes);
+    int voters = members.size() - among(causes, REMOVED).size();
+    return new Diagnosis(causes, reason, cureForOutage(causes, voters));
+  }
+
+  /** The same causes, where a restarted node has found that others have another history. */
+  Diagnosis ofRivals(int node, List<Integer> strangers) {
+    return new Diagnosis(
+        causes,
+        "The folder of node %d has another history than that of %s, as after a restore."
+            .formatted(node, name(strangers)),
+        "If that lasts, move away the folders of the history that you give up, and start their"
+            + " nodes on empty ones.");
+  }
+
+  /** The same causes, where no node that answers has a topology. */
+  Diagnosis withoutTopology() {
+    return new Diagnosis(
+        causes,
+        "No node that answers has a topology, so none can start a replica.",
+        "Start every node. If that does not help within a minute, run `recover --accept-data-loss`,"
+            + " which reads the topology from the directory.");
+  }
+
+  /** For a group that serves with fewer sound replicas than the number that it should have. */
+  static Diagnosis ofDegraded(Map<Integer, ReplicaCondition> members, int wanted) {
+    var causes = causesIn(members);
+    var reasons = new ArrayList<String>();
+    var cures = new ArrayList<String>();
+    if (!causes.isEmpty()) {
+      reasons.add(describe(causes));
+    }
+    if (members.size() < wanted) {
+      reasons.add("It has %d of %d replicas.".formatted(members.size(), wanted));
+    }
+    if (causes.containsKey(DOWN)) {
+      cures.add(
+          "Start %s. A node that stays down is replaced, if there is one to spare."
+              .formatted(name(causes.get(DOWN))));
+    }
+    if (causes.containsKey(UNREACHED)) {
+      cures.add(reachAgain(causes));
+    }
+    if (causes.containsKey(DISK_HUNG)) {
+      cures.add(
+          "Get the disk working on %s, or stop the node so that it is replaced."
+              .formatted(name(causes.get(DISK_HUNG))));
+    }
+    if (causes.containsKey(CUT_OFF)) {
+      cures.add("If this lasts, check the network to %s.".formatted(name(causes.get(CUT_OFF))));
+    }
+    if (causes.containsKey(REMOVED) || members.size() < wanted) {
+      cures.add("It is repaired as soon as there is a node to spare: add one if there is none.");
+    }
+    if (cures.isEmpty()) {
+      cures.add("Wait until it has caught up, and restart none of its other nodes before that.");
+    }
+    return new Diagnosis(causes, String.join(" ", reasons), String.join(" ", cures));
+  }
+
+  /**
+   * With the silent nodes that keep its restarted members from ruling out a move.
+   *
+   * @param borne how many of those it can do without
+   */
+  Diagnosis awaiting(List<Integer> silent, int borne) {
+    if (silent.size() <= borne || causes.containsKey(UNREACHED)) {
+      return this;
+    }
+    boolean one = silent.size() == 1;
+    return new Diagnosis(
+        causes,
+        "%s After a restart, its nodes cannot rule out that it has moved to %s, which %s down."
+            .formatted(reason, name(silent), one ? "is" : "are"),
+        "Start %s, or if %s lost for good, run `recover --lost %s --accept-data-loss`."
+            .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
+  }
+
+  /** While the directory is out, the nodes that answer may all have an old topology, or none. */
+  Diagnosis withUnconfirmedTopology() {
+    String caution =
+        " Before any `recover`, start every node that still has its disk, even one that is not"
+            + " listed here: the data may have moved to nodes that these do not know of.";
+    return cure.contains("`recover") ? new Diagnosis(causes, reason, cure + caution) : this;
+  }
+
+  /** The same, as the diagnosis of the shard that is being split. */
+  Diagnosis ofChild(TopologyReport.Child child) {
+    String lead =
+        "Its slots from %d up may have been handed to shard %d, on %s, which has no quorum. "
+            .formatted(child.first(), child.id(), name(child.replicas()));
+    return new Diagnosis(causes, lead + reason, cure);
+  }
+
+  /** Offers a loss of data only where waiting cannot help, and always after the safe way. */
+  private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
+    if (causes.containsKey(UNREACHED)) {
+      return "It may be serving. " + reachAgain(causes);
+    } else if (voters == 0) {
+      return "No replica is left. Run `recover --accept-data-loss` to start it again, empty.";
+    }
+    var steps = new ArrayList<String>();
+    if (causes.containsKey(DOWN)) {
+      steps.add("start " + name(causes.get(DOWN)));
+    }
+    if (causes.containsKey(DISK_HUNG)) {
+      steps.add("get the disk working on " + name(causes.get(DISK_HUNG)));
+    }
+    if (causes.containsKey(FENCED)) {
+      steps.add(
+          "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
+    }
+    // Every member together is a quorum, unless a commit may have been on the lost logs alone.
+    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG).size() > voters;
+    if (logsLost && causes.containsKey(COPIED_LOG)) {
+      return ("A copy may be out of date, and its original may still run. Start %s on the original"
+              + " folder and address. Or make sure that no original ever runs again, start"
+              + " every other node, and run `recover --accept-data-loss`.")
+          .formatted(name(causes.get(COPIED_LOG)));
+    } else if (logsLost) {
+      steps.add("put a good copy of the log back on one of " + name(causes.get(NO_LOG)));
+    }
+    if (steps.isEmpty() && causes.containsKey(REMOVED)) {
+      return "Wait for an election. If none succeeds, the recovery that removed its members has not"
+          + " ended: run `recover --accept-data-loss` again.";
+    } else if (steps.isEmpty() && causes.containsKey(UNCORROBORATED)) {
+      return "Start the nodes of every other shard. If it still does not serve, though they reach"
+          + " each other, the disks are from different moments: put back a set that was taken"
+          + " while no node ran, or if there is none, run `recover --accept-data-loss`.";
+    }
+    // Restarted members need every one of their fellows, so one that lacks writes may stop them.
+    boolean needsAll = causes.containsKey(RESTARTED) && !among(causes, OLD_LOG, COPYING).isEmpty();
+    if (steps.isEmpty()
+        && (needsAll || 2 * among(causes, NO_LOG, OLD_LOG, COPYING).size() > voters)) {
+      return "Wait for an election, and for any copy. If it still does not serve, though its nodes"
+          + " reach each other, no replica has every confirmed write: put back the latest"
+          + " copy of a log or table that was lost, or if there is none, run `recover"
+          + " --accept-data-loss`.";
+    } else if (steps.isEmpty()
+        && causes.containsKey(RESTARTED)
+        && !among(causes, NO_LOG, COPIED_LOG).isEmpty()) {
+      return "Wait for an election. If none succeeds, check the network between its nodes, and that"
+          + " no node runs on a folder that another has since replaced.";
+    } else if (steps.isEmpty()) {
+      return "Wait for an election. If none succeeds, check the network between its nodes.";
+    }
+    List<Integer> lost = among(causes, DOWN, DISK_HUNG);
+    String safeWay = capitalized(String.join(" and ", steps));
+    if (lost.isEmpty()) {
+      return safeWay
+          + (logsLost ? ", or if there is none, run `recover --accept-data-loss`." : ".");
+    } else if (lost.size() == voters) {
+      return safeWay + ". No other node has its data.";
+    }
+    String subject = lost.size() == 1 ? "it is" : "they are";
+    String stopFirst =
+        causes.containsKey(DISK_HUNG) ? "stop " + name(causes.get(DISK_HUNG)) + " and " : "";
+    return "%s, or if %s lost for good, %srun `recover --lost %s --accept-data-loss`."
+        .formatted(safeWay, subject, stopFirst, joined(lost, ","));
+  }
+
+  private static String reachAgain(Map<ReplicaCondition, List<Integer>> causes) {
+    return "Check the network from this machine to the client port of %s."
+        .formatted(name(causes.get(UNREACHED)));
+  }
+
+  private static Map<ReplicaCondition, List<Integer>> causesIn(
+      Map<Integer, ReplicaCondition> members) {
+    Map<ReplicaCondition, List<Integer>> causes = new EnumMap<>(ReplicaCondition.class);
+    new TreeMap<>(members)
+        .forEach((node, it) -> causes.computeIfAbsent(it, _ -> new ArrayList<>()).add(node));
+    causes.remove(WELL);
+    return causes;
+  }
+
+  private static List<Integer> among(
+      Map<ReplicaCondition, List<Integer>> causes, ReplicaCondition... conditions) {
+    return Stream.of(conditions)
+        .flatMap(condition -> causes.getOrDefault(condition, List.of()).stream())
+        .sorted()
+        .toList();
+  }
+
+  private static String describe(Map<ReplicaCondition, List<Integer>> causes) {
+    var clauses = new ArrayList<String>();
+    causes.forEach(
+        (condition, nodes) ->
+            clauses.add(name(nodes) + (nodes.size() == 1 ? " is " : " are ") + condition.phrase));
+    return capitalized(String.join("; ", clauses)) + ".";
+  }
+
+  private static String name(List<Integer> nodes) {
+    return nodes.size() == 1
+        ? "node " + nodes.getFirst()
+        : "nodes " + joined(nodes.subList(0, nodes.size() - 1), ", ") + " and " + nodes.getLast();
+  }
+
+  private static String joined(List<Integer> nodes, String separator) {
+    return nodes.stream().map(String::valueOf).collect(Collectors.joining(separator));
+  }
+
+  private static String capitalized(String text) {
+    return Character.toUpperCase(text.charAt(0)) + text.substring(1);
+  }
+}

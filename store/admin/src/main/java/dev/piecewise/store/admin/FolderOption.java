@@ -1,0 +1,17 @@
+package dev.piecewise.store.admin;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The flags that name a local cluster. */
+class FolderOption extends SecretOption {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "A local cluster's folder; .piecewise/cluster if none is named.")
+  Path dir;
+
+  ClusterFolder folder() {
+    return new ClusterFolder(dir == null ? Folders.home().resolve("cluster") : dir, givenSecret());
+  }
+}

@@ -1,0 +1,484 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.ChangeReport;
+import dev.piecewise.store.server.node.InitialPlacement;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryState;
+import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
+import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Gives every group a leader again: first the directory, which then removes the lost nodes, and
+ * then the shards. Each round looks at all survivors and takes the next step that is due, so a
+ * recovery that was interrupted can simply be run again.
+ */
+final class ForcedRecovery {
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+  static final Duration PAUSE = Duration.ofMillis(200);
+
+  private static final Duration ONE_TRY = Duration.ofSeconds(5);
+
+  /** A group is forced only once it has had this long to elect a leader by itself. */
+  private static final Duration FAIR_TRY = Duration.ofSeconds(5);
+
+  /** No log grows by a million entries in a millisecond. */
+  private static final int CLOCK_SHIFT = 20;
+
+  /** What a forced group has given up. */
+  enum Loss {
+    /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
+    NONE_EXPECTED,
+    LATEST_WRITES,
+    /** Its only survivor was part of the way through a copy. */
+    PARTS_OF_WRITES,
+    EVERYTHING
+  }
+
+  /** A group whose log was restarted from the replica on node {@code from}. */
+  record Forced(int group, int from, List<Integer> members, Loss loss) {}
+
+  /** Is told of each step before it is taken, since the command may not live to report later. */
+  interface Listener {
+    void forcing(Forced group);
+
+    void restoringTopology(int from);
+
+    void atRisk(Losses.Transaction transaction);
+
+    void unknown(Losses.Unknown writes);
+  }
+
+  private final ClusterSnapshot cluster;
+  private final ClusterSecret clusterSecret;
+  private final List<Integer> lost;
+  private final Instant deadline;
+  private final Listener listener;
+  private final Losses losses;
+  private final long name = System.currentTimeMillis() << CLOCK_SHIFT;
+  private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
+  private final Map<Integer, RecoveryState> states = new TreeMap<>();
+
+  /** The latest epoch that any node showed in the round before. */
+  private long epochSeen = Long.MAX_VALUE;
+
+  /**
+   * The directory is told of the loss even if no node is lost, and even if this run has not forced
+   * it, since an interrupted run may have.
+   */
+  private boolean lossDeclared;
+
+  /**
+   * Whether this run has restarted the directory without a lost node, and must go through with
+   * that.
+   */
+  private boolean pastReturn;
+
+  /** A term of the directory above this shows that this run's order to restart it was obeyed. */
+  private long directoryForcedAbove = Long.MAX_VALUE;
+
+  /**
+   * When the round began. This process may stand still for any time before it acts on that look.
+   */
+  private long lookedAtMillis;
+
+  private boolean membersRestored;
+
+  /** The declaration that has had no outcome yet, or null. */
+  private ChangeSubmission removal;
+
+  /** The survivors are the nodes that answered the survey. */
+  ForcedRecovery(
+      ClusterSnapshot cluster,
+      ClusterSecret clusterSecret,
+      List<Integer> lost,
+      Instant deadline,
+      Listener listener) {
+    this.cluster = cluster;
+    this.clusterSecret = clusterSecret;
+    this.lost = lost;
+    this.deadline = deadline;
+    this.listener = listener;
+    losses = new Losses((node, step) -> call(node, step, AttemptEvidence.class), listener);
+  }
+
+  void run() throws InterruptedException {
+    for (var awaited = round(); awaited.isPresent(); awaited = round()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.INCONCLUSIVE,
+            "the time ran out while waiting for " + awaited.get() + ". Run recover again.");
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Sentences to add to an obstacle, on the splits of the last look that cannot end. */
+  String namesakes() {
+    return states.values().stream()
+        .flatMap(state -> state.splits().stream())
+        .filter(split -> split.otherSlots() != null)
+        .map(
+            split ->
+                (". Shard %d cannot be split, since its child %d has the table of an earlier shard,"
+                        + " with slots %d-%d. That may be their last copy, so it is kept")
+                    .formatted(
+                        split.parent(),
+                        split.child(),
+                        split.otherSlots().first(),
+                        split.otherSlots().last()))
+        .distinct()
+        .collect(Collectors.joining());
+  }
+
+  private RecoveryState newest() {
+    return states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
+  }
+
+  /**
+   * Takes one more look after {@link #run}. A split that is made again may found its child beside
+   * tables that survived, and such a child must be forced too.
+   */
+  void lookAgain() throws InterruptedException {
+    try {
+      round();
+    } catch (Exit _) {
+      // Nothing is forced unless every survivor answers, but reconciliation needs only one.
+    }
+  }
+
+  /** Returns what it is waiting for, or nothing once every group has a leader. */
+  private Optional<String> round() throws InterruptedException {
+    lookedAtMillis = System.currentTimeMillis();
+    for (int node : cluster.reports().keySet()) {
+      states.put(node, ask(node, List.of("LOST"), lost));
+    }
+    pastReturn = states.values().stream().anyMatch(this::hasLeftOutALostNode);
+    states.values().forEach(this::requireUnheard);
+    RecoveryState newest = newest();
+    if (newest.epoch() == Topology.NONE.epoch()) {
+      restoreTopology();
+      return Optional.of("a topology");
+    }
+    requireAccountedFor(newest);
+    long needed = Math.min(epochSeen, newest.epoch());
+    epochSeen = newest.epoch();
+    if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
+      return Optional.of(
+          "the nodes to agree on the topology, which they never do if their folders are of"
+              + " different histories");
+    }
+    List<SurvivingReplicas> leaderless =
+        survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
+    trackElections(leaderless);
+    leaderless.forEach(this::requireOneHistory);
+    if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == ReplicaGroup.DIRECTORY) {
+      recoverDirectory(leaderless.getFirst(), newest);
+      return Optional.of("the directory to elect a leader");
+    }
+    if (!lossDeclared || !newest.removed().containsAll(lost)) {
+      // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
+      lossDeclared = declare(pastReturn && !lost.isEmpty() ? "ABANDONED" : "LOST", lost);
+      return Optional.of("the lost nodes to be removed");
+    }
+    if (!membersRestored && lacksAMember(survivorsOf(newest.groups().getFirst()))) {
+      membersRestored = declare("ABANDONED", List.of());
+      return Optional.of("the directory to take its members back");
+    }
+    // A lost node that woke could otherwise learn a forced term, and elect a leader above it.
+    if (!states.values().stream().allMatch(it -> it.removed().containsAll(newest.removed()))) {
+      return Optional.of("every survivor to exclude the lost nodes");
+    }
+    recoverShards(
+        leaderless.stream().filter(shard -> settleSplitOf(shard, newest)).toList(), newest);
+    return leaderless.isEmpty()
+        ? Optional.empty()
+        : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /**
+   * Whether the directory's log has been restarted without a lost node that the topology gives it.
+   */
+  private boolean hasLeftOutALostNode(RecoveryState state) {
+    List<Integer> lostHosts =
+        state.groups().stream()
+            .filter(it -> it.group() == ReplicaGroup.DIRECTORY)
+            .flatMap(it -> it.hosts().stream().filter(lost::contains))
+            .toList();
+    return state.replicas().stream()
+        .filter(log -> log.group() == ReplicaGroup.DIRECTORY && log.term() > directoryForcedAbove)
+        .anyMatch(log -> !log.voters().containsAll(lostHosts));
+  }
+
+  private void requireOneHistory(SurvivingReplicas survivors) {
+    Instant since = leaderlessSince.get(survivors.group().group());
+    List<List<Integer>> rivals = survivors.rivals();
+    if (!rivals.isEmpty() && since != null && Instant.now().isAfter(since.plus(FAIR_TRY))) {
+      throw new Exit(
+          Exit.FAILED,
+          ("the replicas of group %s on nodes %s and %s have different histories, as after a"
+                  + " restore. Move the folders of the history that you give up away, start their"
+                  + " nodes on empty ones, and run recover again.")
+              .formatted(
+                  ReplicaGroup.nameOf(survivors.group().group()),
+                  rivals.getFirst(),
+                  rivals.getLast()));
+    }
+  }
+
+  /** No node has a copy of its own, so it is read from the directory's best replica. */
+  private void restoreTopology() {
+    List<Integer> nodes = List.copyOf(states.keySet());
+    SurvivingReplicas directory = survivorsOf(new GroupHosts(ReplicaGroup.DIRECTORY, nodes, null));
+    if (directory.nodes().equals(nodes)) {
+      int from =
+          directory
+              .best()
+              .orElseThrow(
+                  () ->
+                      new Exit(
+                          Exit.FAILED,
+                          "the directory's replicas on nodes "
+                              + directory.rivals()
+                              + " have different histories. Move the folders of one away."))
+              .node();
+      listener.restoringTopology(from);
+      ask(from, List.of("CHART"), List.of());
+    } else {
+      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
+    }
+  }
+
+  /** The topology may name nodes that the survey did not know of. */
+  private void requireAccountedFor(RecoveryState newest) {
+    for (GroupHosts group : newest.groups()) {
+      for (int node : group.hosts()) {
+        if (node >= cluster.config().nodes().size()) {
+          throw new Exit(
+              Exit.INCONCLUSIVE, "the topology has node " + node + " too. Run recover again.");
+        }
+      }
+    }
+  }
+
+  /** Once a node is removed, nothing that it says counts. */
+  private void requireUnheard(RecoveryState state) {
+    for (int node : lost) {
+      if (!pastReturn && state.heard().contains(node) && !state.removed().contains(node)) {
+        throw new Exit(
+            Exit.FAILED,
+            "node " + node + " has begun to speak again, so it is not lost. See status.");
+      }
+    }
+  }
+
+  /** Returns whether the directory has taken the declaration. */
+  private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
+    if (removal == null) {
+      removal =
+          new ChangeSubmission(
+              Stream.concat(Stream.of(verb), nodes.stream()).toList(), clusterSecret);
+    }
+    ChangeReport changeReport = removal.put(cluster, ONE_TRY);
+    if (changeReport.result() == ChangeReport.State.PENDING) {
+      return false;
+    }
+    ChangeSubmission.requireDone(changeReport);
+    removal = null;
+    return true;
+  }
+
+  /** An interrupted run may have restarted it without a node that has since come back. */
+  private static boolean lacksAMember(SurvivingReplicas directory) {
+    return directory.logs().stream()
+        .anyMatch(log -> log.leading() && !log.voters().containsAll(directory.nodes()));
+  }
+
+  private List<SurvivingReplicas> survivorsIn(RecoveryState newest) {
+    return SurvivingReplicas.withTheMissed(
+        newest.groups().stream()
+            .map(this::survivorsOf)
+            .filter(it -> !it.isLeftToItsParent(newest.splits(), newest.removed()))
+            .toList(),
+        newest.parents());
+  }
+
+  private SurvivingReplicas survivorsOf(GroupHosts group) {
+    return new SurvivingReplicas(
+        group,
+        group.hosts().stream()
+            .filter(states::containsKey)
+            .flatMap(node -> states.get(node).replicas().stream())
+            .filter(log -> log.group() == group.group())
+            .toList());
+  }
+
+  private void trackElections(List<SurvivingReplicas> leaderless) {
+    List<Integer> stuck =
+        leaderless.stream()
+            .filter(group -> !group.mayRecoverByItself())
+            .map(group -> group.group().group())
+            .toList();
+    leaderlessSince.keySet().retainAll(stuck);
+    stuck.forEach(group -> leaderlessSince.putIfAbsent(group, Instant.now()));
+  }
+
+  /** The directory gives a shard with no survivor new nodes, but cannot do that for itself. */
+  private void recoverDirectory(SurvivingReplicas directory, RecoveryState newest) {
+    if (!lost.containsAll(directory.group().hosts())) {
+      if (isDue(directory)) {
+        force(directory);
+        directoryForcedAbove = Math.min(directoryForcedAbove, highestFor(directory));
+        lossDeclared = false;
+        removal = null;
+      }
+    } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
+      List<Integer> members =
+          newest.holders().stream()
+              .filter(states::containsKey)
+              .limit(InitialPlacement.REPLICAS)
+              .toList();
+      if (members.isEmpty()) {
+        throw new Exit(Exit.FAILED, "no surviving node may hold the directory.");
+      }
+      ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
+    }
+  }
+
+  /**
+   * Returns whether a shard may be forced. It may have forgotten that it gave slots to a child, and
+   * would then serve them beside that child. So the child goes first, and if it has the slots,
+   * every node's topology must say so before the parent leads again.
+   */
+  private boolean settleSplitOf(SurvivingReplicas shard, RecoveryState newest) {
+    List<Integer> groups = survivorsIn(newest).stream().map(it -> it.group().group()).toList();
+    List<OpenSplit> views =
+        states.values().stream()
+            .flatMap(state -> state.splits().stream())
+            .filter(split -> split.parent() == shard.group().group())
+            .filter(split -> groups.contains(split.child()))
+            .toList();
+    if (views.isEmpty()) {
+      return true;
+    }
+    Optional<OpenSplit> done = views.stream().filter(OpenSplit::childServes).findFirst();
+    if (done.isPresent()) {
+      for (int node : survivorsOf(newest.groups().getFirst()).nodes()) {
+        ask(node, List.of("SPLIT", done.get().parent(), done.get().epoch()), List.of());
+      }
+      return false;
+    }
+    return views.stream().anyMatch(it -> it.childWaits() || it.otherSlots() != null);
+  }
+
+  /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */
+  private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest) {
+    List<SurvivingReplicas> intact =
+        leaderless.stream()
+            .filter(shard -> shard.loss() == Loss.NONE_EXPECTED && shard.awaited().isEmpty())
+            .toList();
+    // A shard that waits for one of these may go on by itself once that one has been forced.
+    List<Integer> first =
+        leaderless.stream()
+            .filter(it -> it.awaited().isEmpty())
+            .map(it -> it.group().group())
+            .toList();
+    leaderless.stream()
+        .filter(shard -> shard.awaited().stream().anyMatch(first::contains))
+        .forEach(shard -> leaderlessSince.remove(shard.group().group()));
+    if (!intact.isEmpty()) {
+      intact.stream().filter(this::isDue).forEach(this::force);
+    } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
+      List<SurvivingReplicas> due = leaderless.stream().filter(this::isDue).toList();
+      List<SurvivingReplicas> all = survivorsIn(newest);
+      if (!due.isEmpty() && !haveNotedTheirLoss(all)) {
+        return;
+      } else if (due.isEmpty() || losses.areListed(all)) {
+        due.forEach(this::force);
+      } else {
+        // This may take long, so the shards are looked at again before any is forced.
+        losses.list(all);
+      }
+    }
+  }
+
+  /**
+   * A shard that has lost writes and still serves is not forced, but must end its old watches. It
+   * may have been split since, so all shards do.
+   */
+  private boolean haveNotedTheirLoss(List<SurvivingReplicas> all) {
+    boolean anyServes = all.stream().anyMatch(it -> it.missed() && it.isServing());
+    return all.stream()
+        .filter(it -> anyServes && it.group().group() != ReplicaGroup.DIRECTORY)
+        .flatMap(shard -> shard.logs().stream().filter(ReplicaLog::leading))
+        .map(log -> call(log.node(), List.of("LOSS", log.group(), name), ShardRow.LastLoss.class))
+        .filter(noted -> noted.name() != name)
+        .toList()
+        .isEmpty();
+  }
+
+  private boolean isDue(SurvivingReplicas survivors) {
+    Instant since = leaderlessSince.get(survivors.group().group());
+    boolean allSeen =
+        survivors.group().hosts().stream()
+            .allMatch(node -> !states.containsKey(node) || survivors.nodes().contains(node));
+    return since != null
+        && Instant.now().isAfter(since.plus(FAIR_TRY))
+        && allSeen
+        && survivors.best().isPresent();
+  }
+
+  private void force(SurvivingReplicas survivors) {
+    int group = survivors.group().group();
+    ReplicaLog best = survivors.best().orElseThrow();
+    listener.forcing(new Forced(group, best.node(), survivors.nodes(), survivors.loss()));
+    String step = survivors.needsSalvage() ? "SALVAGE" : "FORCE";
+    ask(
+        best.node(),
+        List.of(step, group, best.term(), best.stored(), highestFor(survivors)),
+        survivors.nodes());
+    leaderlessSince.remove(group);
+  }
+
+  /** Another recovery may be known only to folders that are not here. The clock orders the two. */
+  private long highestFor(SurvivingReplicas survivors) {
+    return Math.max(survivors.highestNumber(), lookedAtMillis << CLOCK_SHIFT);
+  }
+
+  private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
+    return call(node, Stream.concat(step.stream(), nodes.stream()).toList(), RecoveryState.class);
+  }
+
+  private <T> T call(int node, List<?> step, Class<T> answer) {
+    var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
+    step.forEach(word -> command.add(word.toString()));
+    try (var client =
+        Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
+      Reply reply = client.call(command);
+      if (reply instanceof Reply.Bulk(String json)) {
+        return Json.read(json, answer);
+      }
+      throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
+    } catch (IOException _) {
+      throw new Exit(Exit.FAILED, "node " + node + " has stopped answering. Run recover again.");
+    }
+  }
+}

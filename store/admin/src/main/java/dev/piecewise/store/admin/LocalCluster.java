@@ -1,0 +1,344 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.admin.Status.Health;
+import dev.piecewise.store.server.node.BulkLoader;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.server.node.NodeReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A cluster on this machine, with a process for each node. */
+public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure tenure) {
+  /** How long the nodes that are started through this object run. */
+  enum Tenure {
+    UNTIL_STOPPED,
+    WHILE_THIS_PROCESS_LIVES
+  }
+
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** The cluster that {@code up} made in a folder. */
+  public static LocalCluster in(ClusterFolder folder) {
+    return new LocalCluster(
+        folder,
+        folder
+            .config()
+            .orElseThrow(
+                () ->
+                    new Exit(
+                        Exit.BAD_INPUT,
+                        "there is no cluster in " + folder.path() + ": start one with up.")),
+        Tenure.UNTIL_STOPPED);
+  }
+
+  /** Founds a cluster or resumes the one that is there, and returns once every shard serves. */
+  static LocalCluster up(
+      ClusterFolder folder, ShapeOptions shape, Optional<KeySource> keys, Tenure tenure)
+      throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      Optional<ClusterConfig> before = folder.config();
+      ClusterConfig shaped = shape.applyTo(before);
+      String name = keys.map(it -> BulkLoader.nameFor(shaped.name(), it)).orElse(shaped.name());
+      var cluster = new LocalCluster(folder, shaped.named(name), tenure);
+      cluster.provideSecret();
+      if (before.isEmpty()) {
+        Ports.requireFree(cluster.config.nodes());
+        cluster.heapFor(cluster.ids().size(), 0);
+        folder.found(cluster.config, keys);
+      } else if (!name.equals(shaped.name())) {
+        throw new Exit(
+            Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
+      } else if (!before.get().equals(cluster.config)) {
+        if (!NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+          throw new Exit(
+              Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
+        }
+        Ports.requireFree(cluster.config.nodes());
+        Folders.writeConfig(folder.configFile(), cluster.config);
+      }
+      cluster.launch(cluster.config.ids());
+      cluster.awaitServing();
+      return cluster;
+    }
+  }
+
+  /** Draws one if there is none. No data depends on it, but nodes that are running do. */
+  private void provideSecret() throws IOException {
+    SecretFile file = folder.secretFile();
+    if (folder.givenSecret().isEmpty() && Files.notExists(file.path())) {
+      if (ids().stream().anyMatch(id -> process(id).isPresent())) {
+        throw new Exit(
+            Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
+      }
+      file.draw();
+    }
+    file.read();
+  }
+
+  /**
+   * Has the directory admit more nodes, and starts them. A node is admitted by its address, so this
+   * can be repeated if it is cut short.
+   */
+  static LocalCluster add(ClusterFolder folder, int count, boolean coordinatorOnly)
+      throws IOException, InterruptedException {
+    in(folder);
+    try (var _ = folder.lock()) {
+      LocalCluster cluster = in(folder);
+      cluster.heapFor(count, count);
+      int first = cluster.config.nodes().size();
+      for (int id = first; id < first + count; id++) {
+        cluster = cluster.admit(id, coordinatorOnly);
+      }
+      cluster.launch(cluster.ids().subList(first, first + count));
+      cluster.await(CATCH_UP_LIMIT, status -> status.nodes().getLast().state() == Status.Life.UP);
+      return cluster;
+    }
+  }
+
+  private LocalCluster admit(int id, boolean coordinatorOnly)
+      throws IOException, InterruptedException {
+    var member = Ports.member(id, config.node(0).client().port(), coordinatorOnly).asJoined();
+    Ports.requireFree(List.of(member));
+    ClusterSnapshot clusterSnapshot = survey();
+    boolean taken =
+        id < clusterSnapshot.config().nodes().size()
+            && !clusterSnapshot.config().node(id).equals(member);
+    ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
+    if (taken
+        || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {
+      throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
+    }
+    var grown =
+        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member)).toList());
+    Folders.writeConfig(folder.configFile(), grown);
+    return new LocalCluster(folder, grown, tenure);
+  }
+
+  /** Starts one node on whatever its folder holds, and returns once it answers. */
+  public void start(int id) throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      if (config.node(id).removed() || !launch(List.of(id))) {
+        throw new Exit(Exit.BAD_INPUT, "node " + id + " has been removed from the cluster.");
+      }
+    }
+  }
+
+  /** Notes that the directory has removed a node, so that it is not started again. */
+  public void recordRemoval(int id) throws IOException {
+    try (var _ = folder.awaitLock()) {
+      markRemoved(id);
+    }
+  }
+
+  private void markRemoved(int id) throws IOException {
+    ClusterConfig stored = in(folder).config;
+    if (id < stored.nodes().size()) {
+      var nodes = new ArrayList<>(stored.nodes());
+      nodes.set(id, stored.node(id).asRemoved());
+      Folders.writeConfig(folder.configFile(), stored.withNodes(nodes));
+    }
+  }
+
+  /** Stops every node, by force if need be. That loses nothing: start-up is always recovery. */
+  public void down() throws IOException, InterruptedException {
+    try (var _ = folder.lock()) {
+      NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroy);
+      if (!awaitGone(this::isInUse)) {
+        NodeProcess.allOf(folder, ids()).forEach(ProcessHandle::destroyForcibly);
+        if (!awaitGone(this::isInUse)) {
+          throw new Exit(
+              Exit.FAILED,
+              "a node in " + folder.path() + " still runs: stop it where it was started.");
+        }
+      }
+    }
+  }
+
+  /** The locks also show a node that is not recognised, or runs in another container. */
+  private boolean isInUse() {
+    return ids().stream().anyMatch(id -> new NodeProcess(folder, id).isFolderInUse())
+        || !NodeProcess.allOf(folder, ids()).isEmpty();
+  }
+
+  /** As {@code kill -9} does, to all the given nodes at once. */
+  public void kill(List<Integer> ids) throws InterruptedException {
+    ids.stream()
+        .flatMap(id -> process(id).stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    requireGone(ids);
+  }
+
+  /** Removed nodes too, since their processes may not know it yet. */
+  public List<Integer> ids() {
+    return IntStream.range(0, config.nodes().size()).boxed().toList();
+  }
+
+  public Optional<ProcessHandle> process(int id) {
+    return new NodeProcess(folder, id).find();
+  }
+
+  public ClusterSnapshot survey() {
+    return ClusterSnapshot.of(config);
+  }
+
+  /** Unlike the nodes themselves, this knows the folder and process of one that does not answer. */
+  public Status status() {
+    return statusBy(survey());
+  }
+
+  /** The status for an operator, which may take longer to find out. */
+  Status diagnose() {
+    return statusBy(survey().forDiagnosis());
+  }
+
+  private Status statusBy(ClusterSnapshot clusterSnapshot) {
+    return clusterSnapshot.status(id -> process(id).map(ProcessHandle::pid), folder::data);
+  }
+
+  /** The first status that satisfies a condition, if one does within a time. */
+  public Optional<Status> await(Duration limit, Predicate<Status> condition)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(limit);
+    while (true) {
+      Optional<Status> status = Optional.of(status()).filter(condition);
+      if (status.isPresent() || Instant.now().isAfter(deadline)) {
+        return status;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private void awaitServing() throws InterruptedException {
+    if (await(START_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+      throw new Exit(
+          Exit.FAILED,
+          "%d shards still do not serve after %d s: see the logs in %s."
+              .formatted(
+                  status().count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+    }
+    // A shard survives a fault only once its third replica has caught up, which is usually at once.
+    await(CATCH_UP_LIMIT, Status::allHealthy);
+  }
+
+  /**
+   * Sees to it that these nodes answer. If one cannot start, stops those that it started. Returns
+   * false if one stopped at once because it had been removed.
+   */
+  private boolean launch(List<Integer> ids) throws IOException, InterruptedException {
+    Map<Integer, Process> spawned = new HashMap<>();
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    boolean launched = false;
+    try {
+      var wanted = new ArrayList<>(ids);
+      List<Integer> silent = silentAmong(wanted);
+      int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
+      Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
+      while (!silent.isEmpty()) {
+        for (int id : silent) {
+          if (!keepStarting(id, heap, spawned)) {
+            markRemoved(id);
+            wanted.remove(Integer.valueOf(id));
+          }
+        }
+        if (Instant.now().isAfter(deadline)) {
+          throw new Exit(
+              Exit.FAILED, "node " + silent.getFirst() + " runs but does not answer its clients.");
+        }
+        Thread.sleep(POLL);
+        silent = silentAmong(wanted);
+      }
+      launched = true;
+      return wanted.equals(ids);
+    } finally {
+      if (!launched) {
+        spawned.values().forEach(Process::destroyForcibly);
+        for (Process process : spawned.values()) {
+          process.waitFor();
+        }
+      }
+    }
+  }
+
+  /** The original of a copied folder has its name and its ports, and answers in its place. */
+  private List<Integer> silentAmong(List<Integer> ids) {
+    Map<Integer, NodeReport> reports = ClusterSnapshot.reportsOf(config, ids);
+    reports.forEach(
+        (id, report) -> {
+          if (!report.data().equals(folder.data(id).toString())
+              && !new NodeProcess(folder, id).isFolderInUse()) {
+            throw new Exit(
+                Exit.BAD_INPUT,
+                "the port of node %d is in use by the node that runs on %s: stop that first."
+                    .formatted(id, report.data()));
+          }
+        });
+    return ids.stream().filter(id -> !reports.containsKey(id)).toList();
+  }
+
+  /**
+   * A process that is not ours may be starting, paused or dying, so it is left to show which.
+   * Returns false if ours has ended with success, as only a removed node's does.
+   */
+  private boolean keepStarting(int id, Heap heap, Map<Integer, Process> spawned)
+      throws IOException {
+    var node = new NodeProcess(folder, id);
+    Process ours = spawned.get(id);
+    if (ours == null && node.find().isEmpty()) {
+      Ports.requireFree(List.of(config.node(id)));
+      spawned.put(id, node.spawn(processorsForEach(), heap, tenure));
+    } else if (ours != null && !ours.isAlive()) {
+      if (ours.exitValue() == Exit.HELD) {
+        return false;
+      }
+      throw ours.exitValue() == Exit.BAD_INPUT
+          ? new Exit(Exit.BAD_INPUT, "node " + id + " cannot start: " + node.lastWords())
+          : new Exit(
+              Exit.FAILED, "node " + id + " died as it started: see " + folder.log(id) + ".");
+    }
+    return true;
+  }
+
+  /** Each JVM sizes its pools by the processors it sees, and these share one machine. */
+  private int processorsForEach() {
+    int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), config.nodes().size());
+    return Math.clamp(share, 2, 8);
+  }
+
+  /** Ends the verb if so many more processes do not fit, once so many more nodes have joined. */
+  private Heap heapFor(int starting, int joining) throws IOException {
+    return NodeProcess.heapFor(folder, config.ids().size() + joining, config.shards(), starting);
+  }
+
+  private void requireGone(List<Integer> ids) throws InterruptedException {
+    if (!awaitGone(() -> ids.stream().anyMatch(id -> process(id).isPresent()))) {
+      throw new Exit(Exit.FAILED, "a node in " + folder.path() + " survives being killed.");
+    }
+  }
+
+  private static boolean awaitGone(BooleanSupplier remains) throws InterruptedException {
+    Instant deadline = Instant.now().plus(STOP_LIMIT);
+    while (remains.getAsBoolean()) {
+      if (Instant.now().isAfter(deadline)) {
+        return false;
+      }
+      Thread.sleep(POLL.dividedBy(10));
+    }
+    return true;
+  }
+}

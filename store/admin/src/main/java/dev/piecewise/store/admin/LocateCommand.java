@@ -1,0 +1,58 @@
+package dev.piecewise.store.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.server.node.Json;
+import java.nio.charset.Charset;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "locate", description = "Shows the slot, shard and leader of a key.")
+public final class LocateCommand implements Runnable {
+  private static final String REPLACEMENT = "\uFFFD";
+
+  @Spec private CommandSpec spec;
+  @Mixin private TargetOptions target;
+
+  @Parameters(paramLabel = "KEY", description = "A key, or a transaction's id.")
+  private String key;
+
+  @Option(names = "--json", description = "Prints one JSON document.")
+  private boolean json;
+
+  /** Where a key is. The leader is null while its shard has none. */
+  record Location(int slot, int shard, Integer leader) {
+    @Override
+    public String toString() {
+      return "slot %d, shard %d, leader %s"
+          .formatted(slot, shard, Objects.toString(leader, "none"));
+    }
+  }
+
+  @Override
+  public void run() {
+    int slot = Slots.of(keyAsGiven());
+    Status.Shard shard = target.status().ownerOf(slot);
+    var location = new Location(slot, shard.id(), shard.leader());
+    spec.commandLine().getOut().println(json ? Json.write(location) : location);
+  }
+
+  /** The JVM has decoded the argument by the locale, and replaced what made no sense in it. */
+  private Bytes keyAsGiven() {
+    Charset locale = Charset.forName(System.getProperty("sun.jnu.encoding"), UTF_8);
+    if (key.contains(REPLACEMENT) || !locale.newEncoder().canEncode(key)) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the key is not text in this locale's encoding, %s (for UTF-8, set LC_ALL=C.UTF-8)."
+              .formatted(locale));
+    }
+    return Bytes.wrap(key.getBytes(locale));
+  }
+}

@@ -1,0 +1,295 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.admin.ForcedRecovery.Loss;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.ShardRow.CollectedRange;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Sign;
+import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Works out what forcing will give up, from the replicas that the shards will go on with. A
+ * transaction is given up if any shard shows it, and it has a part on a damaged shard that has
+ * neither a vote on it nor has forgotten it. Nobody knows whether its client was answered.
+ */
+final class Losses {
+  /** An empty shard has lost every transaction whose id is still kept, and they may be millions. */
+  private static final int MOST_LISTED = 200_000;
+
+  /**
+   * A transaction that is aborted, or stays applied on only some of its shards.
+   *
+   * @param id the client's, or null if it has none or no shard still knows it
+   * @param slots one for each of its parts
+   * @param lostOn the shards that lack their parts
+   * @param keys for each shard that shows it, the keys there, unless that shard has forgotten them
+   */
+  record Transaction(
+      String attempt,
+      String began,
+      String id,
+      List<Integer> slots,
+      List<Integer> lostOn,
+      SortedMap<Integer, SortedSet<String>> keys) {
+    String sentence() {
+      return "UNCERTAIN: aborted or left half applied, since shards %s have lost their parts: %s, %s. It began at %s, in slots %s."
+          .formatted(
+              lostOn,
+              id == null ? "no known id" : "id " + id,
+              keys.entrySet().stream()
+                  .map(
+                      it ->
+                          (it.getValue().isEmpty() ? "no known keys" : "keys " + it.getValue())
+                              + " on shard "
+                              + it.getKey())
+                  .collect(Collectors.joining(", ")),
+              began,
+              slots);
+    }
+  }
+
+  /**
+   * The slots of a damaged shard, in which writes may be lost that no list can have.
+   *
+   * @param votesForgottenBefore null, unless others have forgotten votes that this shard may lack
+   * @param tooMany whether the list was cut short
+   */
+  record Unknown(int shard, int first, int last, String votesForgottenBefore, boolean tooMany) {
+    List<String> sentences() {
+      String start = "UNKNOWN: in slots %d-%d of shard %d, recover ".formatted(first, last, shard);
+      var lines = new ArrayList<String>();
+      lines.add(
+          start
+              + "cannot know of lost writes that have left no vote or id on any surviving replica,"
+              + " or of transactions whose keys a split has since put on different shards.");
+      if (votesForgottenBefore != null) {
+        lines.add(
+            start
+                + "cannot know all that is left half applied: the other shards have forgotten their"
+                + " votes from before "
+                + votesForgottenBefore
+                + ".");
+      }
+      if (tooMany) {
+        lines.add(
+            start
+                + "may have given up more than the "
+                + MOST_LISTED
+                + " transactions that it lists.");
+      }
+      return lines;
+    }
+  }
+
+  /** A replica, with the part of its log that is read: after one position, and up to another. */
+  private record Source(int shard, int node, long after, long upTo) {}
+
+  /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
+  private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {}
+
+  /** What a damaged shard will still have. */
+  private record Kept(long forgottenBelow, Set<CollectedRange> thinned, Set<AttemptId> votes) {
+    boolean has(Sign sign) {
+      return sign.attempt().stamp() < forgottenBelow
+          || votes.contains(sign.attempt())
+          || thinned.stream().anyMatch(it -> it.drops(sign.attempt(), sign.slots()));
+    }
+  }
+
+  private final BiFunction<Integer, List<?>, AttemptEvidence> nodes;
+  private final ForcedRecovery.Listener listener;
+  private final Set<Damaged> listed = new HashSet<>();
+  private final Set<Record> told = new HashSet<>();
+
+  Losses(BiFunction<Integer, List<?>, AttemptEvidence> nodes, ForcedRecovery.Listener listener) {
+    this.nodes = nodes;
+    this.listener = listener;
+  }
+
+  boolean areListed(List<SurvivingReplicas> groups) {
+    return listed.containsAll(damagedAmong(groups));
+  }
+
+  /** Tells the listener what it has not been told yet, for all damaged shards together. */
+  void list(List<SurvivingReplicas> groups) {
+    var kept = new HashMap<Damaged, Kept>();
+    damagedAmong(groups).forEach(shard -> kept.put(shard, keptBy(shard)));
+    long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
+    var search = new Search(kept);
+    long forgottenBelow = 0;
+    var thinned = new HashSet<CollectedRange>();
+    for (SurvivingReplicas shard : groups) {
+      Optional<Source> source = shard.group().slots() == null ? Optional.empty() : sourceOf(shard);
+      if (source.isPresent()) {
+        Consumer<Sign> reader = sign -> search.take(source.get().shard(), sign);
+        forgottenBelow =
+            Math.max(
+                forgottenBelow,
+                read(source.get(), leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
+      }
+    }
+    search.found.keySet().removeAll(search.refused);
+    search.found.values().stream().filter(told::add).forEach(listener::atRisk);
+    for (Damaged shard : damagedAmong(groups)) {
+      long goneBelow =
+          thinned.stream()
+              .filter(it -> !it.keepsAll(shard.slots()))
+              .mapToLong(CollectedRange::below)
+              .reduce(forgottenBelow, Math::max);
+      String gap = goneBelow > kept.get(shard).forgottenBelow() ? timeOf(goneBelow) : null;
+      var unknown =
+          new Unknown(
+              shard.shard(), shard.slots().first(), shard.slots().last(), gap, search.tooMany);
+      if (told.add(unknown)) {
+        listener.unknown(unknown);
+      }
+      listed.add(shard);
+    }
+  }
+
+  /** Gathers the signs of the attempts that some damaged shard lacks. */
+  private static final class Search {
+    final SortedMap<AttemptId, Transaction> found = new TreeMap<>();
+    final Set<AttemptId> refused = new HashSet<>();
+    final Map<Damaged, Kept> kept;
+    boolean tooMany;
+
+    Search(Map<Damaged, Kept> kept) {
+      this.kept = kept;
+    }
+
+    void take(int shard, Sign sign) {
+      AttemptId attemptId = sign.attempt();
+      if (sign.kind() == Kind.NO) {
+        if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && it.serving())) {
+          refused.add(attemptId);
+        }
+        return;
+      }
+      List<Integer> lostOn =
+          kept.keySet().stream()
+              .filter(it -> sign.slots().stream().anyMatch(it.slots()::contains))
+              .filter(it -> !kept.get(it).has(sign))
+              .map(Damaged::shard)
+              .sorted()
+              .toList();
+      Transaction before = found.get(attemptId);
+      if (lostOn.isEmpty()) {
+        return;
+      } else if (before == null && found.size() == MOST_LISTED) {
+        tooMany = true;
+        return;
+      }
+      SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();
+      keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
+      String id = sign.id() == null && before != null ? before.id() : sign.id();
+      found.put(
+          attemptId,
+          new Transaction(
+              attemptId.toString(), timeOf(attemptId.stamp()), id, sign.slots(), lostOn, keys));
+    }
+  }
+
+  private Kept keptBy(Damaged shard) {
+    var votes = new HashSet<AttemptId>();
+    Consumer<Sign> reader =
+        sign -> {
+          // A shard that serves may have refused an attempt since it lost its yes.
+          if (sign.kind() != Kind.NO || !shard.serving()) {
+            votes.add(sign.attempt());
+          }
+        };
+    var thinned = new HashSet<CollectedRange>();
+    long forgottenBelow =
+        shard
+            .source()
+            .map(it -> read(it, 0, AttemptEvidence.FROM_VOTES, thinned, reader))
+            .orElse(0L);
+    return new Kept(forgottenBelow, thinned, votes);
+  }
+
+  /**
+   * Returns the stamp below which the replica has forgotten its votes, and adds what it has
+   * thinned.
+   */
+  private long read(
+      Source source,
+      long leastStamp,
+      String firstRow,
+      Set<CollectedRange> thinned,
+      Consumer<Sign> reader) {
+    long forgottenBelow = 0;
+    // The log goes first, since a serving shard moves its commands to the table.
+    for (boolean log : List.of(true, false)) {
+      for (String next = log ? Long.toString(source.after() + 1) : firstRow; next != null; ) {
+        AttemptEvidence page =
+            nodes.apply(
+                source.node(),
+                log
+                    ? List.of("LOG", source.shard(), leastStamp, next, source.upTo())
+                    : List.of("ROWS", source.shard(), leastStamp, next));
+        page.signs().forEach(reader);
+        forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
+        thinned.addAll(page.thinned());
+        next = page.next();
+      }
+    }
+    return forgottenBelow;
+  }
+
+  private static List<Damaged> damagedAmong(List<SurvivingReplicas> groups) {
+    return groups.stream()
+        .filter(it -> it.group().slots() != null && isDamaged(it))
+        .map(
+            it ->
+                new Damaged(
+                    it.group().group(),
+                    it.group().slots(),
+                    sourceOf(it).filter(_ -> it.loss() == Loss.LATEST_WRITES),
+                    it.isServing()))
+        .toList();
+  }
+
+  private static boolean isDamaged(SurvivingReplicas shard) {
+    return shard.missed() || (!shard.isServing() && shard.loss() != Loss.NONE_EXPECTED);
+  }
+
+  /**
+   * Only the log still has the keys of a decided attempt. But a damaged shard's log counts only
+   * beyond its table, and only if no gap lies between them: the restart keeps no more of it.
+   */
+  private static Optional<Source> sourceOf(SurvivingReplicas shard) {
+    return shard.logs().stream()
+        .filter(ReplicaLog::leading)
+        .findFirst()
+        .or(shard::best)
+        .map(
+            log ->
+                new Source(
+                    log.group(),
+                    log.node(),
+                    isDamaged(shard) ? log.applied() : log.forgotten(),
+                    log.leading() || !log.whole() ? log.applied() : log.stored()));
+  }
+
+  private static String timeOf(long stamp) {
+    return Instant.ofEpochSecond(Math.min(stamp, Instant.MAX.getEpochSecond())).toString();
+  }
+}

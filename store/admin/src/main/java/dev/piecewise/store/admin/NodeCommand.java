@@ -1,0 +1,218 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.runtime.net.NameResolver;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.BulkLoader;
+import dev.piecewise.store.server.node.ClusterBootstrap;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.ClusterConfig.Member;
+import dev.piecewise.store.server.node.ConfigSource;
+import dev.piecewise.store.server.node.KeySource;
+import dev.piecewise.store.server.node.NodeSupervisor;
+import dev.piecewise.store.server.node.StoreNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Runs one node in the foreground, for real machines.",
+      "Every node gets the same description of the cluster, from a file or from flags, and the same"
+          + " secret. To make a new cluster, first run this once with --found for each node, and"
+          + " then start them all. A node that starts on an empty folder never founds anything: it"
+          + " waits to copy its shards from the others.",
+      "A new node enters a running cluster with --join, and is started the same way ever after."
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--id",
+      paramLabel = "K",
+      description = "This node's place in the list, from 0. With --join, it is given one.")
+  private Integer givenId;
+
+  @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
+  private Path data;
+
+  @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
+  private boolean found;
+
+  /**
+   * With this a node cannot outlive the process that started it. It is off since a service's input
+   * is often closed from the start. Turn it on for the nodes of a test or a benchmark. There is no
+   * gain to measure, and no journal entry covers it.
+   */
+  @Option(names = "--until-end-of-input", description = "Stops when standard input is closed.")
+  private boolean untilEndOfInput;
+
+  @ArgGroup(multiplicity = "1")
+  private Description description;
+
+  @Mixin private SecretOption secretOption;
+  @Mixin private TuningOptions tuning;
+  @Mixin private LoadOptions load;
+
+  private static final class Description {
+    @Option(names = "--config", paramLabel = "FILE", description = "The cluster, as JSON.")
+    Path file;
+
+    @ArgGroup(exclusive = false)
+    Flags flags;
+
+    @ArgGroup(exclusive = false)
+    Joining joining;
+  }
+
+  private static final class Flags {
+    @Option(names = "--cluster", paramLabel = "NAME", required = true, description = "Its name.")
+    String name;
+
+    @Option(names = "--shards", paramLabel = "N", required = true, description = "Its shards.")
+    int shards;
+
+    @Option(
+        names = "--member",
+        paramLabel = "CLIENT,PEER",
+        required = true,
+        description = "A node's two addresses, each HOST:PORT. Once for each node, in order.")
+    List<String> members;
+
+    /**
+     * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+     * covers it.
+     */
+    @Option(
+        names = "--coordinator",
+        paramLabel = "CLIENT,PEER",
+        description = "The same for a node that holds no shards. Their ids follow the members'.")
+    List<String> coordinators = new ArrayList<>();
+
+    ClusterConfig config() {
+      var nodes = new ArrayList<Member>();
+      members.forEach(addresses -> nodes.add(member(addresses, false)));
+      coordinators.forEach(addresses -> nodes.add(member(addresses, true)));
+      return new ClusterConfig(name, shards, nodes, null);
+    }
+  }
+
+  static Member member(String addresses, boolean coordinatorOnly) {
+    String[] both = addresses.split(",", -1);
+    if (both.length != 2) {
+      throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
+    }
+    return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    NameResolver.shortenJvmCache();
+    Joining joining = description.joining;
+    if (joining == null ? givenId == null : givenId != null || found) {
+      throw new Exit(Exit.BAD_INPUT, "give --id, or else --join without --id and --found.");
+    }
+    ClusterSecret clusterSecret = secretOption.secret();
+    ClusterConfig given =
+        joining == null
+            ? Exit.onBadInput(this::described)
+            : joining.enter(data, tuning, clusterSecret);
+    ClusterConfig config = Exit.onBadInput(() -> tuned(given));
+    int id =
+        joining == null
+            ? givenId
+            : joining
+                .idIn(config)
+                .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
+    Member self = Exit.onBadInput(() -> config.node(id));
+    var out = spec.commandLine().getOut();
+    if (!found && load.source().isPresent()) {
+      throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
+    }
+    if (found && config.founding() != null) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "this file describes a cluster that has been founded: to found another, remove the field"
+              + " \"founding\".");
+    }
+    if (found) {
+      try (BulkLoader bulkLoader = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
+        StoreNode.found(config, id, data, Optional.ofNullable(bulkLoader));
+      }
+      out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
+      return Exit.HELD;
+    }
+    if (self.removed()) {
+      // Success, so that a service manager which restarts failures leaves the node stopped.
+      out.printf("Node %d has been removed from the cluster, and does not start.%n", id);
+      return Exit.HELD;
+    }
+    // Start-up is recovery, so there is nothing to do at the end: any signal may bring it.
+    var ended = new FutureTask<>(() -> System.in.transferTo(OutputStream.nullOutputStream()));
+    if (untilEndOfInput) {
+      Thread.ofPlatform().daemon().name("input").start(ended);
+    }
+    var clusterBootstrap = new ClusterBootstrap(config, id, data, clusterSecret);
+    // A node that has joined takes its description from the very folder that is in question.
+    Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
+    if (founded.isEmpty()) {
+      return Exit.HELD;
+    }
+    ConfigSource configSource = joining == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
+    NodeSupervisor.keep(
+        data,
+        onFailure ->
+            StoreNode.start(
+                founded.get(),
+                configSource,
+                clusterBootstrap.isConfirmed(),
+                id,
+                data,
+                clusterSecret,
+                onFailure));
+    out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
+    clusterBootstrap.awaitConfirmation(ended::isDone);
+    ended.get();
+    return Exit.HELD;
+  }
+
+  private BulkLoader pack(ClusterConfig config, int id, KeySource keys) {
+    String name = BulkLoader.nameFor(config.name(), keys);
+    if (!name.equals(config.name())) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "to be founded with these keys, the cluster must be named " + name + " on every node.");
+    }
+    StoreNode.requireEmpty(data);
+    try {
+      // Once it holds the sorted keys, it is no longer empty, and would keep its permissions.
+      Folders.occupy(data);
+    } catch (IOException failure) {
+      throw BulkLoader.refusal(failure);
+    }
+    return BulkLoader.pack(config, List.of(id), keys, data.resolve(BulkLoader.SCRATCH));
+  }
+
+  private ClusterConfig described() {
+    return description.file == null
+        ? description.flags.config()
+        : Folders.readConfig(description.file);
+  }
+
+  private ClusterConfig tuned(ClusterConfig given) {
+    return given.withTuning(tuning.applyTo(given.tuning()));
+  }
+}

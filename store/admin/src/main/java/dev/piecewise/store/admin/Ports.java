@@ -1,0 +1,73 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig.Member;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The addresses of a local cluster. */
+public final class Ports {
+  private static final int PEER_PORT_DISTANCE = 500;
+  private static final int HOSTS_PER_SUBNET = 250;
+
+  /** A process that was just killed holds its ports for a moment more. */
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  private Ports() {}
+
+  /** Each node has a loopback address of its own for peers, which a packet filter can cut off. */
+  static Member member(int id, int firstPort, boolean coordinatorOnly) {
+    String host = "127.0.%d.%d".formatted(1 + id / HOSTS_PER_SUBNET, 1 + id % HOSTS_PER_SUBNET);
+    return new Member(
+        new Address("127.0.0.1", firstPort + id),
+        new Address(host, firstPort + PEER_PORT_DISTANCE),
+        coordinatorOnly);
+  }
+
+  /** A value for {@code --port} at which a cluster of this size finds every address free. */
+  public static int freeFor(int nodes) {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      // Below the ports that the system hands to outgoing connections.
+      int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+      var members = IntStream.range(0, nodes).mapToObj(id -> member(id, port, false)).toList();
+      if (addresses(members).allMatch(Ports::isFree)) {
+        return port;
+      }
+    }
+    throw new Exit(Exit.FAILED, "found no free ports for " + nodes + " nodes.");
+  }
+
+  static void requireFree(List<Member> members) {
+    Instant deadline = Instant.now().plus(GRACE);
+    for (Address address : addresses(members).toList()) {
+      while (!isFree(address)) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new Exit(
+              Exit.BAD_INPUT, address + " is in use: free it, or choose another --port for up.");
+        }
+        LockSupport.parkNanos(GRACE.dividedBy(100).toNanos());
+      }
+    }
+  }
+
+  private static Stream<Address> addresses(List<Member> members) {
+    return members.stream().flatMap(member -> Stream.of(member.client(), member.peer()));
+  }
+
+  private static boolean isFree(Address address) {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address.resolve());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description = {
+      "Brings a cluster back after machines or disks are lost for good. Confirmed writes may be"
+          + " lost, so first start every node that can be started, on an empty folder if need be.",
+      "It removes the lost nodes, restarts each shard that cannot elect a leader from its best"
+          + " surviving replica, and lists what it gives up, or says that it cannot know."
+    })
+public final class RecoverCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--lost",
+      paramLabel = "A,B",
+      split = ",",
+      description = "The nodes that will never run again. Make sure that they are switched off.")
+  private List<Integer> lost = List.of();
+
+  @Option(names = "--accept-data-loss", description = "Without this, nothing is changed.")
+  private boolean accepted;
+
+  @Mixin private TargetOptions target;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "1h",
+      description = "Stops waiting, with exit code 3. It may then be run again. Default: 1h.")
+  private Duration timeout;
+
+  @Option(names = "--json", description = "Prints what was done as one JSON document.")
+  private boolean json;
+
+  private record Report(
+      List<Integer> removed,
+      List<ForcedRecovery.Forced> forced,
+      List<Losses.Transaction> atRisk,
+      List<Losses.Unknown> unknown,
+      ShardReconciliation.Report reconciliation) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterSnapshot cluster = ClusterSnapshot.of(target.config()).withUnreached();
+    requireAccountedFor(cluster);
+    if (!accepted) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "recover may lose confirmed writes, and removes the lost nodes for good. Nothing has"
+              + " changed: read status, and then add --accept-data-loss.");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter progress = json ? spec.commandLine().getErr() : out;
+    var forced = new ArrayList<ForcedRecovery.Forced>();
+    Instant deadline = Instant.now().plus(timeout);
+    var atRisk = new ArrayList<Losses.Transaction>();
+    var unknown = new ArrayList<Losses.Unknown>();
+    var listener =
+        new ForcedRecovery.Listener() {
+          @Override
+          public void forcing(ForcedRecovery.Forced group) {
+            forced.add(group);
+            progress.println(describe(group));
+            progress.flush();
+          }
+
+          @Override
+          public void restoringTopology(int from) {
+            progress.printf(
+                "No node has a topology, so it is taken from the directory's replica on node %d. If"
+                    + " that has lost its log, the latest moves and splits may be missing.%n",
+                from);
+          }
+
+          @Override
+          public void atRisk(Losses.Transaction transaction) {
+            atRisk.add(transaction);
+            progress.println(transaction.sentence());
+          }
+
+          @Override
+          public void unknown(Losses.Unknown writes) {
+            unknown.add(writes);
+            writes.sentences().forEach(progress::println);
+          }
+        };
+    ClusterSecret clusterSecret = target.secret();
+    var recovery = new ForcedRecovery(cluster, clusterSecret, lost, deadline, listener);
+    recovery.run();
+    Optional<LocalCluster> local = target.local();
+    for (int node : lost) {
+      if (local.isPresent()) {
+        local.get().recordRemoval(node);
+      }
+      progress.printf("Node %d is removed.%n", node);
+    }
+    progress.println("Every shard has a leader.");
+    progress.flush();
+    ShardReconciliation.Report reconciliation =
+        ShardReconciliation.run(
+            cluster,
+            clusterSecret,
+            recovery,
+            deadline,
+            line -> {
+              progress.println(line);
+              progress.flush();
+            });
+    if (json) {
+      out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
+    } else if (reconciliation.done()) {
+      out.println(reconciliation.conclusion());
+    }
+    if (!reconciliation.done()) {
+      throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");
+    }
+    awaitDropOfRemoved(cluster, deadline);
+    return Exit.HELD;
+  }
+
+  /** Until then, a restart of a group that was not forced would wait for its removed member. */
+  private static void awaitDropOfRemoved(ClusterSnapshot cluster, Instant deadline)
+      throws InterruptedException {
+    ClusterConfig config = cluster.config();
+    while (true) {
+      ClusterSnapshot now = ClusterSnapshot.of(config);
+      config = now.config();
+      if (!now.reports().isEmpty() && !now.listsRemovedNodes()) {
+        return;
+      } else if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.INCONCLUSIVE,
+            "the time ran out while the shards were dropping their removed members. Run recover"
+                + " again.");
+      }
+      Thread.sleep(ForcedRecovery.PAUSE);
+    }
+  }
+
+  /** A node that is merely away may have the only copy of a write, or of the latest topology. */
+  private void requireAccountedFor(ClusterSnapshot cluster) {
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
+    }
+    for (int node : lost) {
+      Exit.onBadInput(() -> cluster.config().node(node));
+      if (cluster.reports().containsKey(node)) {
+        throw new Exit(Exit.BAD_INPUT, "node " + node + " answers, so it is not lost.");
+      } else if (cluster.unreached().contains(node)) {
+        throw new Exit(
+            Exit.BAD_INPUT, "other nodes hear from node " + node + ", so it is not lost.");
+      }
+    }
+    List<Integer> away =
+        cluster.config().ids().stream()
+            .filter(node -> !cluster.config().node(node).coordinatorOnly())
+            .filter(node -> !cluster.reports().containsKey(node) && !lost.contains(node))
+            .toList();
+    if (!away.isEmpty()) {
+      throw new Exit(
+          Exit.BAD_INPUT, "nodes " + away + " do not answer: start them, or name them in --lost.");
+    }
+  }
+
+  private static String describe(ForcedRecovery.Forced forced) {
+    return "%s restarts from node %d, on nodes %s: %s."
+        .formatted(
+            forced.group() == ReplicaGroup.DIRECTORY ? "The directory" : "Shard " + forced.group(),
+            forced.from(),
+            forced.members(),
+            switch (forced.loss()) {
+              case NONE_EXPECTED -> "nothing is lost, unless a surviving folder is an old copy";
+              case LATEST_WRITES -> "its latest writes may be lost";
+              case PARTS_OF_WRITES ->
+                  "it was being copied, so some of its keys are newer than others, and its latest"
+                      + " writes may be lost IN PART";
+              case EVERYTHING -> "no replica survived, so it is EMPTY";
+            });
+  }
+}

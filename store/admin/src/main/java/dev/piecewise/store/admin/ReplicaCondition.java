@@ -1,0 +1,83 @@
+package dev.piecewise.store.admin;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.NodeReport.Replica;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** What is wrong with one member of a group, if anything. The gravest come first. */
+public enum ReplicaCondition {
+  /** Its node was declared lost, and the group has not been repaired yet. */
+  REMOVED("removed"),
+  DOWN("down"),
+  /** It gives this machine no answer, but other nodes hear from it. */
+  UNREACHED("running, but out of reach from here"),
+  DISK_HUNG("waiting for a disk that hangs"),
+  NOT_STARTED("running, but without this replica so far"),
+  NO_LOG("without a log"),
+  COPIED_LOG("on a copied folder, or at a new address"),
+  OLD_LOG("on a log that lacks confirmed writes"),
+  UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
+  RESTARTED("restarted, with no proof yet that the disk is current"),
+  FENCED("fenced, because another process has run with the same id"),
+  COPYING("copying the table"),
+  /** The group has a leader, which this replica does not follow. */
+  CUT_OFF("not hearing from the leader"),
+  BEHIND("seconds behind the leader"),
+  WELL("well");
+
+  /** Completes "node 1 is" and "nodes 1 and 2 are". */
+  final String phrase;
+
+  ReplicaCondition(String phrase) {
+    this.phrase = phrase;
+  }
+
+  /** Judges the replica on a node that has answered, beside its fellows and their leader. */
+  static ReplicaCondition of(
+      NodeReport node, Map<Integer, Replica> byNode, Optional<Replica> leader) {
+    Optional<Replica> copy = Optional.ofNullable(byNode.get(node.id()));
+    if (node.diskHung()) {
+      return DISK_HUNG;
+    } else if (copy.isEmpty()) {
+      return NOT_STARTED;
+    }
+    return switch (copy.get().state()) {
+      case NO_LOG -> NO_LOG;
+      case COPIED_LOG -> COPIED_LOG;
+      case OLD_LOG -> OLD_LOG;
+      case UNCORROBORATED -> UNCORROBORATED;
+      case RESTARTED -> RESTARTED;
+      case COPYING -> COPYING;
+      case CAUGHT_UP -> {
+        // Without a leader, any fellow that knows of a later process refuses this one's votes.
+        Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();
+        yield judges.stream().anyMatch(it -> copy.get().isFencedBy(it, node.id()))
+            ? FENCED
+            : leader.map(it -> beside(it, copy.get())).orElse(WELL);
+      }
+    };
+  }
+
+  static ReplicaCondition beside(Replica leader, Replica replica) {
+    if (replica.term() != leader.term() || !replica.knowsLeader()) {
+      return CUT_OFF;
+    }
+    return replica.applied() < leader.appliedEarlier() ? BEHIND : WELL;
+  }
+
+  /** One that is slow to apply its log may still acknowledge it. */
+  boolean countsTowardsQuorum() {
+    return this == WELL || this == BEHIND;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.piecewise.store.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.ClusterIdentity;
+import dev.piecewise.store.server.node.Tuning;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags that describe a local cluster. When it resumes, those not given stay as they were. */
+public final class ShapeOptions {
+  private static final int MOST_NODES = 1_000;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes that hold shards.")
+  private Integer nodes;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards, of three replicas each.")
+  private Integer shards;
+
+  /**
+   * Off by default: see {@code coordinatorOnly} in {@code ClusterConfig.Member}. No journal entry
+   * covers it.
+   */
+  @Option(names = "--coordinators", paramLabel = "N", description = "More nodes, with no shards.")
+  private Integer coordinators;
+
+  @Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
+  private Integer port;
+
+  @Mixin private final TuningOptions tuning = new TuningOptions();
+
+  /** Fills in this size and some free ports, except where flags were given. */
+  public ShapeOptions orElse(int defaultNodes, int defaultShards) {
+    nodes = requireNonNullElse(nodes, defaultNodes);
+    shards = requireNonNullElse(shards, defaultShards);
+    if (port == null) {
+      port = Ports.freeFor(Math.clamp(nodes + requireNonNullElse(coordinators, 0), 0, MOST_NODES));
+    }
+    return this;
+  }
+
+  /** Gives it a node without shards, unless a flag says otherwise. */
+  public void wantCoordinator() {
+    coordinators = requireNonNullElse(coordinators, 1);
+  }
+
+  /** Whether no flag changes anything. */
+  public boolean isBlank() {
+    return nodes == null
+        && shards == null
+        && coordinators == null
+        && port == null
+        && tuning.applyTo(Tuning.DEFAULT).equals(Tuning.DEFAULT);
+  }
+
+  ClusterConfig applyTo(Optional<ClusterConfig> before) {
+    return Exit.onBadInput(() -> before.map(this::resumed).orElseGet(this::fresh));
+  }
+
+  private ClusterConfig fresh() {
+    ClusterConfig config =
+        config(
+            UUID.randomUUID().toString(),
+            requireNonNullElse(nodes, 3),
+            requireNonNullElse(shards, 16),
+            requireNonNullElse(coordinators, 0),
+            requireNonNullElse(port, 7400),
+            Tuning.DEFAULT);
+    // One command prepares every folder, so the nodes need not agree on an id among themselves.
+    return config.foundedAs(ClusterIdentity.draw(config.tuning()));
+  }
+
+  /** A script that repeats the founding flags still works once nodes have been added. */
+  private ClusterConfig resumed(ClusterConfig before) {
+    int holders = before.holders().size();
+    int founders = before.founders().size();
+    if (nodes != null && nodes != holders) {
+      requireUnchanged("--nodes", nodes, founders);
+    }
+    requireUnchanged("--shards", shards, before.shards());
+    if (coordinators != null && coordinators != before.nodes().size() - holders) {
+      requireUnchanged(
+          "--coordinators", coordinators, before.foundingChart().members().size() - founders);
+    }
+    int firstPort = requireNonNullElse(port, before.node(0).client().port());
+    var members = new ArrayList<ClusterConfig.Member>();
+    for (ClusterConfig.Member was : before.nodes()) {
+      var member = Ports.member(members.size(), firstPort, was.coordinatorOnly());
+      member = was.joined() ? member.asJoined() : member;
+      members.add(was.removed() ? member.asRemoved() : member);
+    }
+    return before.withNodes(members).withTuning(tuning.applyTo(before.tuning()));
+  }
+
+  private static void requireUnchanged(String flag, Integer given, int founded) {
+    if (given != null && given != founded) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder was founded with " + flag + " " + founded + ", not " + given);
+    }
+  }
+
+  private ClusterConfig config(
+      String name, int holders, int shardCount, int others, int firstPort, Tuning before) {
+    if (holders < 1 || others < 0 || (long) holders + others > MOST_NODES) {
+      throw new IllegalArgumentException(
+          "a local cluster has --nodes from 1, --coordinators from 0, and %d in all at most"
+              .formatted(MOST_NODES));
+    }
+    return new ClusterConfig(
+        name,
+        shardCount,
+        IntStream.range(0, holders + others)
+            .mapToObj(id -> Ports.member(id, firstPort, id >= holders))
+            .toList(),
+        tuning.applyTo(before));
+  }
+}

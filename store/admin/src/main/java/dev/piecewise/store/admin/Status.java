@@ -1,0 +1,107 @@
+package dev.piecewise.store.admin;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.server.node.Address;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The state of a cluster, as {@code status --json} prints it. What is not known is null.
+ *
+ * @param directoryLeader null while the directory has none, which stops only resharding
+ * @param directoryState never {@code MOVING}
+ * @param directoryDiagnosis left out while the directory is healthy
+ * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
+ * @param orphaned those of them that only {@code recover} can decide, since a shard went back in
+ *     time and the others have forgotten the transaction
+ */
+public record Status(
+    List<Node> nodes,
+    List<Shard> shards,
+    Integer directoryLeader,
+    List<Integer> directoryReplicas,
+    Health directoryState,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
+    long inDoubt,
+    long orphaned) {
+  /**
+   * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
+   * also if it answers that its disk hangs.
+   */
+  public record Node(
+      int id,
+      Address client,
+      Address peer,
+      Long pid,
+      String data,
+      Life state,
+      long coordinated,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung) {}
+
+  /**
+   * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is
+   * degraded or unavailable.
+   */
+  public record Shard(
+      int id,
+      List<List<Integer>> slots,
+      List<Integer> replicas,
+      Integer leader,
+      Health state,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pinned,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis diagnosis) {}
+
+  public enum Life {
+    UP,
+    /** It serves clients, but some replica of its own does not count yet. */
+    RECOVERING,
+    DOWN;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public enum Health {
+    HEALTHY,
+    /** It serves, but would not if it lost another replica. */
+    DEGRADED,
+    UNAVAILABLE,
+    /** It serves, and is being moved or split. */
+    MOVING;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public long count(Health health) {
+    return shards.stream().filter(shard -> shard.state() == health).count();
+  }
+
+  public boolean allHealthy() {
+    return count(Health.HEALTHY) == shards.size()
+        && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING || node.diskHung());
+  }
+
+  public long heldBy(int node) {
+    return shards.stream().filter(shard -> shard.replicas().contains(node)).count();
+  }
+
+  public long ledBy(int node) {
+    return shards.stream().filter(shard -> Integer.valueOf(node).equals(shard.leader())).count();
+  }
+
+  public Shard ownerOf(int slot) {
+    return shards.stream()
+        .filter(shard -> shard.slots().stream().anyMatch(r -> r.get(0) <= slot && slot <= r.get(1)))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The flags that name a cluster to talk to, local or not. */
+public final class TargetOptions extends FolderOption {
+  @Option(
+      names = "--connect",
+      paramLabel = "HOST:PORT",
+      description = "The client address of any node, in place of --dir.")
+  private String connect;
+
+  public boolean isGiven() {
+    return dir != null || connect != null;
+  }
+
+  public ClusterConfig config() {
+    if (connect == null) {
+      return LocalCluster.in(folder()).config();
+    }
+    if (dir != null) {
+      throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
+    }
+    return ClusterSnapshot.configAt(Exit.onBadInput(() -> Address.parse(connect)));
+  }
+
+  @Override
+  ClusterSecret secret() {
+    return connect == null ? folder().secretFile().read() : super.secret();
+  }
+
+  /** Empty unless it is on this machine. */
+  public Optional<LocalCluster> local() {
+    return connect == null ? Optional.of(LocalCluster.in(folder())) : Optional.empty();
+  }
+
+  Status status() {
+    return connect == null
+        ? LocalCluster.in(folder()).diagnose()
+        : ClusterSnapshot.of(config()).forDiagnosis().status();
+  }
+}

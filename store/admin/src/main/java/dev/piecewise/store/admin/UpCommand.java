@@ -1,0 +1,39 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Starts or resumes a local cluster, a process for each node.",
+      "Returns when every shard serves. A new cluster has --nodes 3 --shards 16 --coordinators 0"
+          + " --port 7400, unless told otherwise. A resumed one keeps what it had."
+    })
+public final class UpCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private FolderOption where;
+  @Mixin private ShapeOptions shape;
+  @Mixin private LoadOptions load;
+
+  @Override
+  public Integer call() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.up(where.folder(), shape, load.source(), LocalCluster.Tenure.UNTIL_STOPPED);
+    ClusterConfig config = cluster.config();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "%d shards serve on %d nodes, from %s.%nTry: redis-cli -p %d%n",
+            cluster.survey().atlas().shards().size(),
+            config.ids().size(),
+            cluster.folder().path(),
+            config.node(config.ids().getFirst()).client().port());
+    return Exit.HELD;
+  }
+}

@@ -1,0 +1,2 @@
+/** The verbs that run a cluster and look into it. */
+package dev.piecewise.store.admin;

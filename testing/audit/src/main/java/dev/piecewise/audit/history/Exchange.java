@@ -1,0 +1,71 @@
+package dev.piecewise.audit.history;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.piecewise.store.client.Reply;
+import java.util.List;
+
+/**
+ * One command and its reply. The times enclose the real ones, and come from one monotonic clock.
+ *
+ * @param reply null if the connection ended first, and {@code answeredNanos} is then {@link #NEVER}
+ */
+public record Exchange(
+    int connection,
+    int node,
+    long sentNanos,
+    long answeredNanos,
+    List<String> command,
+    Reply reply) {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  public String verb() {
+    return command.getFirst();
+  }
+
+  List<String> arguments() {
+    return command.subList(1, command.size());
+  }
+
+  /** Whether the reply is a status or an error that begins with this word. */
+  public boolean says(String word) {
+    return (reply instanceof Reply.Status(String status) && status.startsWith(word))
+        || (reply instanceof Reply.Failure(String error) && error.startsWith(word));
+  }
+
+  /** A whole MULTI is one operation, for which its EXEC stands. */
+  public boolean isOperation() {
+    return !says("QUEUED") && !verb().equals("MULTI") && !verb().equals("UNWATCH");
+  }
+
+  /** Whether the client was left not knowing if the command took effect. */
+  public boolean inDoubt() {
+    return reply == null || says("INDOUBT");
+  }
+
+  /** The same, had the connection ended first. */
+  public Exchange unanswered() {
+    return new Exchange(connection, node, sentNanos, NEVER, command, null);
+  }
+
+  @Override
+  public String toString() {
+    String request = "node %d #%d %s".formatted(node, connection, String.join(" ", command));
+    return reply == null
+        ? "%.6f.. %s -> no reply".formatted(sentNanos / 1e9, request)
+        : "%.6f..%.6f %s -> %s"
+            .formatted(sentNanos / 1e9, answeredNanos / 1e9, request, show(reply));
+  }
+
+  private static String show(Reply reply) {
+    return switch (reply) {
+      case Reply.Status(String text) -> "+" + text;
+      case Reply.Failure(String text) -> "-" + text;
+      case Reply.Numeral(long value) -> ":" + value;
+      case Reply.Bulk(String text) -> '"' + text + '"';
+      case Reply.Nil _ -> "nil";
+      case Reply.Sequence(var items) ->
+          items.stream().map(Exchange::show).collect(joining(" ", "[", "]"));
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package dev.piecewise.audit.ledger;
+
+import dev.piecewise.store.client.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What the sidelines have added to accounts and counters. Each gift writes a receipt in the same
+ * transaction, which tells the audit what became of one whose client never heard.
+ */
+final class SideCredits {
+  static final int COUNTERS = 16;
+
+  /** What the client of a gift knows. */
+  enum Fate {
+    GIVEN,
+    NOT_GIVEN,
+    UNKNOWN
+  }
+
+  /** One more for each of some accounts, and for each of some counters. */
+  static final class Gift {
+    final String receipt;
+    final List<Integer> accounts;
+    final List<Integer> counters;
+    volatile Fate fate = Fate.UNKNOWN;
+
+    private Gift(String receipt, List<Integer> accounts, List<Integer> counters) {
+      this.receipt = receipt;
+      this.accounts = accounts;
+      this.counters = counters;
+    }
+  }
+
+  private final TransferGenerator transferGenerator;
+  private final Findings findings;
+  private final List<Gift> gifts = new ArrayList<>();
+
+  SideCredits(TransferGenerator transferGenerator, Findings findings) {
+    this.transferGenerator = transferGenerator;
+    this.findings = findings;
+  }
+
+  String counter(int index) {
+    return "counter:" + transferGenerator.run() + index;
+  }
+
+  synchronized Gift begin(List<Integer> accounts, List<Integer> counters) {
+    gifts.add(new Gift("gift:" + transferGenerator.id(gifts.size()), accounts, counters));
+    return gifts.getLast();
+  }
+
+  /** Checks receipts and counters, and adds what was given to the balances that are expected. */
+  void audit(Sweep sweep, long[] expected, BitSet touched)
+      throws IOException, InterruptedException {
+    if (gifts.isEmpty()) {
+      return;
+    }
+    long[] counts = new long[COUNTERS];
+    sweep.read(
+        Sweep.upTo(gifts.size()),
+        index -> gifts.get(index).receipt,
+        (index, found) -> count(gifts.get(index), found, expected, touched, counts));
+    sweep.read(
+        Sweep.upTo(COUNTERS),
+        this::counter,
+        (index, found) -> {
+          if (Ledger.balanceIn(found).orElse(0) != counts[index]) {
+            findings.add(counter(index) + " should hold " + counts[index] + " but holds " + found);
+          }
+        });
+  }
+
+  private synchronized void count(
+      Gift gift, Reply receipt, long[] expected, BitSet touched, long[] counts) {
+    boolean given = !(receipt instanceof Reply.Nil);
+    if (gift.fate == (given ? Fate.NOT_GIVEN : Fate.GIVEN)) {
+      findings.add(gift.receipt + " was " + gift.fate + ", but its receipt is " + receipt);
+    }
+    gift.accounts.forEach(touched::set);
+    if (given) {
+      gift.accounts.forEach(account -> expected[account]++);
+      gift.counters.forEach(counter -> counts[counter]++);
+    }
+  }
+}

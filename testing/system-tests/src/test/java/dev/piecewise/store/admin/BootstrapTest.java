@@ -1,0 +1,225 @@
+package dev.piecewise.store.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.store.admin.Status.Life;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A founding has an id and a retention time, and no node serves with those of another. */
+class BootstrapTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+  private static final String FOREIGN = "is from another founding of this cluster";
+
+  @TempDir Path dir;
+
+  private SeparateNodes threeNodes() throws IOException {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();
+    return new SeparateNodes(dir, new ClusterConfig("books", 1, members, null));
+  }
+
+  private static void foundAndStart(SeparateNodes nodes, String... flags) throws Exception {
+    for (int node : ALL) {
+      nodes.found(node, flags);
+      nodes.start(node);
+    }
+    nodes.awaitAllUp();
+  }
+
+  @Test
+  void aFolderOfAnEarlierFoundingIsNeverMixedIn() throws Exception {
+    Path trial = dir.resolve("trial");
+    try (var nodes = threeNodes()) {
+      foundAndStart(nodes);
+      nodes.call(0, "SET", "key", "trial");
+      nodes.killAll();
+      Files.move(nodes.data(0), trial);
+      Folders.erase(nodes.data(1));
+      Folders.erase(nodes.data(2));
+
+      // One machine is overlooked when the cluster is founded again.
+      Files.move(trial, nodes.data(0));
+      nodes.start(0);
+      for (int node : List.of(1, 2)) {
+        nodes.found(node);
+        nodes.start(node);
+      }
+      nodes.awaitRefusal(0, FOREIGN);
+      nodes.awaitLog(1, "a new cluster needs all its founders");
+      Files.move(nodes.data(0), trial);
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitAllUp();
+      assertThat(nodes.call(0, "EXISTS", "key")).isEqualTo(new Reply.Numeral(0));
+      nodes.call(0, "SET", "key", "real");
+
+      // The wrong backup is restored.
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      Files.move(trial, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitRefusal(0, FOREIGN);
+      assertThat(nodes.status().nodes().getFirst().state()).isEqualTo(Life.DOWN);
+      assertThat(nodes.call(1, "GET", "key")).isEqualTo(new Reply.Bulk("real"));
+
+      // An empty folder cannot choose between one node of each founding.
+      nodes.kill(1);
+      Path own = Files.move(nodes.data(1), dir.resolve("own"));
+      nodes.start(0);
+      nodes.start(1);
+      nodes.awaitLog(1, "cannot tell which cluster to copy");
+      nodes.awaitLog(0, "serves clients");
+      assertThat(nodes.status().nodes().getFirst().state()).isNotEqualTo(Life.UP);
+
+      nodes.kill(1);
+      Folders.erase(nodes.data(1));
+      Files.move(own, nodes.data(1));
+      nodes.start(1);
+      nodes.awaitRefusal(0, FOREIGN);
+      Folders.erase(nodes.data(0));
+      nodes.start(0);
+      nodes.awaitAllUp();
+      assertThat(nodes.call(0, "GET", "key")).isEqualTo(new Reply.Bulk("real"));
+    }
+  }
+
+  /** The nodes that could refuse the folder hold no shard, and are slow to start. */
+  @Test
+  void aForeignFolderDoesNotServeBeforeHalfOfTheNodesHaveSeenIt() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      foundAndStart(nodes);
+      nodes.call(0, "SET", "key", "trial");
+      nodes.killAll();
+      Path trial = Files.move(nodes.data(0), dir.resolve("trial"));
+      Folders.erase(nodes.data(1));
+      Folders.erase(nodes.data(2));
+      foundAndStart(nodes);
+      nodes.killAll();
+
+      Folders.erase(nodes.data(0));
+      Files.move(trial, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      try (var client = new Client(members.getFirst().client().resolve(), TestCluster.PATIENCE)) {
+        for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
+          assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
+        }
+      }
+      assertThat(nodes.status().shards().getFirst().diagnosis().cure())
+          .startsWith("Start nodes 1 and 2");
+
+      nodes.start(1);
+      nodes.start(2);
+      nodes.awaitRefusal(0, FOREIGN);
+    }
+  }
+
+  /** Node 1 joins when only the founder is there, so its description lists just the two. */
+  @Test
+  void aSecondFoundingNeitherReplacesAGrownClusterNorStopsItsMembers() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();
+    var founder = new ClusterConfig("books", 1, members.subList(0, 1), null);
+    var grown =
+        founder.withNodes(
+            List.of(members.get(0), members.get(1).asJoined(), members.get(2).asJoined()));
+    try (var nodes = new SeparateNodes(dir, founder)) {
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitAllUp();
+      nodes.call(0, "SET", "key", "real");
+      nodes.describe(grown);
+      for (int node : List.of(1, 2)) {
+        nodes.join(node, 0);
+        nodes.awaitLog(node, "serves clients");
+      }
+      nodes.awaitAllUp();
+      Path roster = nodes.data(1).resolve("members.json");
+      nodes.await(
+          "node 1 has noted node 2",
+          () -> Files.exists(roster) && Folders.readConfig(roster).ids().equals(ALL));
+
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      nodes.describe(founder);
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitRefusal(0, "dial this node as members of a cluster");
+
+      // With nobody there to object, the founding succeeds.
+      nodes.killAll();
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      nodes.describe(grown);
+      for (int node : List.of(1, 2)) {
+        nodes.join(node, 0);
+        nodes.awaitLog(node, "serves clients");
+      }
+    }
+  }
+
+  @Test
+  void theRetentionTimeIsThatOfTheFounding() throws Exception {
+    String fixed = "retention time was fixed at 600 s";
+    try (var nodes = threeNodes()) {
+      foundAndStart(nodes, "--retention=600");
+      assertRetainsFor600Seconds(nodes);
+
+      nodes.kill(0);
+      nodes.start(0, "--retention=2");
+      nodes.awaitRefusal(0, fixed);
+      Folders.erase(nodes.data(0));
+      nodes.start(0, "--retention=2");
+      nodes.awaitRefusal(0, fixed);
+      nodes.join(0, 1, "--retention=2");
+      nodes.awaitRefusal(0, fixed);
+
+      nodes.join(0, 1);
+      nodes.awaitAllUp();
+      assertRetainsFor600Seconds(nodes);
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      nodes.start(0);
+      nodes.awaitAllUp();
+      assertRetainsFor600Seconds(nodes);
+    }
+  }
+
+  private static void assertRetainsFor600Seconds(SeparateNodes nodes) throws IOException {
+    assertThat(nodes.call(0, "TXN", "t", "UNTIL", "99999999999999", "DEL", "key").toString())
+        .contains("retention time of 600000 ms");
+  }
+
+  @Test
+  void benchRefusesARetentionTimeThatItsResendsCouldOutlast() {
+    try (var cluster = TestCluster.start(dir, 1, 2, "--retention=10")) {
+      String reason = "retention time is 10 s";
+      cluster.run("bench", "--accounts=100", "--warm-up=1s", "--time=1s").isRefused(reason);
+    }
+  }
+
+  @Test
+  void aLocalClusterKeepsItsFoundingToo() {
+    try (var cluster = TestCluster.start(dir, 1, 1, "--retention=600")) {
+      cluster.killAll();
+
+      cluster.run("up", "--retention=2").isRefused("fixed at 600 s");
+      Path file = dir.resolve("cluster.json");
+      Verb.run("node", "--config", file, "--id=0", "--data", dir.resolve("new"), "--found")
+          .isRefused("has been founded");
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package dev.piecewise.store.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.NodeReport.Replica.State;
+import dev.piecewise.store.server.node.TopologyReport;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterSnapshotTest {
+  /** It reports on a cluster that has changed, and then has no chart or only the founding one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatFailsInMidSurveyVouchesForNoOlderMap(boolean comesBackEmpty) throws IOException {
+    try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var client = new Address("127.0.0.1", node.getLocalPort());
+      var member = new ClusterConfig.Member(client, new Address("127.0.0.1", 1), false);
+      var config = new ClusterConfig("books", 1, List.of(member), null);
+      var leading =
+          List.of(
+              new NodeReport.Replica(
+                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0, 0, Map.of()));
+      var report =
+          new NodeReport(
+              config.identity(),
+              0,
+              1,
+              "",
+              0,
+              0,
+              true,
+              true,
+              false,
+              7,
+              List.of(),
+              List.of(),
+              List.of(),
+              null,
+              leading,
+              null,
+              Map.of());
+      Object chart = comesBackEmpty ? TopologyReport.founding(config) : "no chart";
+      Thread.startVirtualThread(() -> answer(node, report, chart));
+
+      assertThat(ClusterSnapshot.of(config).status().shards())
+          .extracting(Status.Shard::state)
+          .containsExactly(Status.Health.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void aChildWithoutAQuorumShowsInItsParent() {
+    var child = new TopologyReport.Child(1, 0, 8192, List.of(0, 1, 3));
+    Status.Shard parent =
+        survey(
+                List.of(child),
+                report(0, replica(0, true, State.CAUGHT_UP), replica(1, false, State.CAUGHT_UP)),
+                report(1, replica(0, false, State.CAUGHT_UP), replica(1, false, State.RESTARTED)),
+                report(2, replica(0, false, State.CAUGHT_UP)))
+            .status()
+            .ownerOf(8192);
+    assertThat(parent.state()).isEqualTo(Status.Health.UNAVAILABLE);
+    assertThat(parent.diagnosis().reason()).contains("from 8192 up", "shard 1");
+    assertThat(parent.diagnosis().cure()).startsWith("Start node 3");
+  }
+
+  @Test
+  void aFencedProcessIsNamedThoughThereIsNoLeader() {
+    var knowing =
+        new NodeReport.Replica(0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, Map.of(0, 8L));
+    Status status =
+        survey(
+                List.of(),
+                report(0, replica(0, false, State.CAUGHT_UP)),
+                report(1, replica(0, false, State.RESTARTED)),
+                report(2, knowing))
+            .status();
+    assertThat(status.ownerOf(0).diagnosis().cure())
+        .startsWith("Restart node 0")
+        .doesNotContain("recover");
+  }
+
+  @Test
+  void nobodyIsToldToRecoverTheDirectoryBeforeStartingUnlistedNodes() {
+    assertThat(survey(List.of(), report(0)).status().directoryDiagnosis().cure())
+        .contains("Before any `recover`, start every node");
+  }
+
+  @Test
+  void removedNodesThatAnErasedOneAwaitsAreNotToBeStarted() {
+    var erased =
+        new NodeReport(
+            "",
+            0,
+            1,
+            "",
+            0,
+            0,
+            true,
+            false,
+            false,
+            -1,
+            List.of(2, 3),
+            List.of(),
+            List.of(),
+            null,
+            List.of(),
+            null,
+            Map.of());
+    ClusterSnapshot all = survey(List.of(), erased);
+    var nodes = List.of(member(0), member(1), member(2).asRemoved(), member(3).asRemoved());
+    Status status =
+        new ClusterSnapshot(all.config().withNodes(nodes), all.atlas(), all.reports(), List.of())
+            .status();
+    assertThat(status.ownerOf(0).diagnosis().cure()).startsWith("Start node 1,");
+  }
+
+  @Test
+  void foldersOfDifferentHistoriesAreNamed() {
+    ClusterSnapshot clusterSnapshot =
+        survey(
+            List.of(),
+            report(0, List.of(1, 2), replica(0, false, State.RESTARTED)),
+            report(1, replica(0, false, State.RESTARTED)),
+            report(2, replica(0, false, State.RESTARTED)));
+    assertThat(clusterSnapshot.status().ownerOf(0).diagnosis().reason())
+        .contains("node 0 has another history than that of nodes 1 and 2");
+  }
+
+  @Test
+  void restartedMembersWaitForTheNewcomerOfTheirMove() {
+    NodeReport[] restarted =
+        IntStream.range(0, 3)
+            .mapToObj(id -> report(id, replica(0, false, State.RESTARTED)))
+            .toArray(NodeReport[]::new);
+
+    ClusterSnapshot clusterSnapshot =
+        survey(List.of(), List.of(new TopologyReport.Guest(0, 3)), restarted);
+
+    assertThat(clusterSnapshot.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
+  }
+
+  @Test
+  void aDeadNewcomerIsNamedThoughMostOfTheFormerMembersAreWell() {
+    ClusterSnapshot clusterSnapshot =
+        survey(
+            List.of(),
+            List.of(new TopologyReport.Guest(0, 3)),
+            report(0, replica(0, false, State.CAUGHT_UP)),
+            report(1, replica(0, false, State.CAUGHT_UP)),
+            report(2, replica(0, false, State.RESTARTED)));
+
+    assertThat(clusterSnapshot.status().ownerOf(0).diagnosis().cure()).startsWith("Start node 3,");
+  }
+
+  /** Of four nodes, with one shard on the first three. */
+  private static ClusterSnapshot survey(
+      List<TopologyReport.Child> children, NodeReport... reports) {
+    return survey(children, List.of(), reports);
+  }
+
+  private static ClusterSnapshot survey(
+      List<TopologyReport.Child> children,
+      List<TopologyReport.Guest> guests,
+      NodeReport... reports) {
+    var config =
+        new ClusterConfig(
+            "books", 1, IntStream.range(0, 4).mapToObj(ClusterSnapshotTest::member).toList(), null);
+    var shard =
+        new TopologyReport.Shard(0, 0, 16383, List.of(0, 1, 2), !children.isEmpty(), false, 0);
+    var topologyReport =
+        new TopologyReport(
+            0, config, List.of(), List.of(0, 1, 2), List.of(shard), children, guests);
+    return new ClusterSnapshot(
+        config,
+        topologyReport,
+        Stream.of(reports).collect(Collectors.toMap(NodeReport::id, it -> it)),
+        List.of());
+  }
+
+  private static ClusterConfig.Member member(int id) {
+    return new ClusterConfig.Member(
+        new Address("client", 1 + id), new Address("peer", 1 + id), false);
+  }
+
+  private static NodeReport report(int id, NodeReport.Replica... replicas) {
+    return report(id, List.of(), replicas);
+  }
+
+  private static NodeReport report(
+      int id, List<Integer> strangers, NodeReport.Replica... replicas) {
+    return new NodeReport(
+        "",
+        id,
+        1,
+        "",
+        0,
+        0,
+        true,
+        true,
+        false,
+        0,
+        List.of(),
+        strangers,
+        List.of(),
+        null,
+        List.of(replicas),
+        null,
+        Map.of());
+  }
+
+  private static NodeReport.Replica replica(int shard, boolean serving, State state) {
+    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, Map.of());
+  }
+
+  private static void answer(ServerSocket node, Object... replies) {
+    for (Object reply : replies) {
+      try (var socket = node.accept()) {
+        String json = Json.write(reply);
+        socket
+            .getOutputStream()
+            .write(("$" + json.length() + "\r\n" + json + "\r\n").getBytes(UTF_8));
+        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+}

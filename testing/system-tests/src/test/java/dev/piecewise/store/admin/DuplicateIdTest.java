@@ -1,0 +1,108 @@
+package dev.piecewise.store.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.admin.Status.Health;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A paused node is replaced by a process with the same id at another address, and then wakes. */
+class DuplicateIdTest {
+  private static final int NODES = 3;
+  private static final int SHARDS = 2;
+
+  /** Long enough for several elections. */
+  private static final Duration OBSERVATION = Duration.ofSeconds(8);
+
+  enum Folder {
+    EMPTY,
+    COPY
+  }
+
+  @TempDir Path dir;
+  @TempDir Path otherMachine;
+
+  /**
+   * Node 1 and the replacement of node 0 acknowledge a write that node 2 has not seen, and then
+   * fall silent. The first node 0 has never restarted, so it still believes that it is trusted.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void aReplacedProcessThatWakesDoesNotCountUntilItHasCaughtUp(Folder folder) throws Exception {
+    try (var cluster = TestCluster.start(dir, NODES, SHARDS);
+        var load = new Background(cluster)) {
+      load.awaitCommits();
+      assertThat(call(cluster, 1, "SET", "k", "old")).isEqualTo(new Reply.Status("OK"));
+      cluster.pause(0);
+      LocalCluster replaced = withNodeZeroElsewhere(cluster, folder);
+      try {
+        replaced.start(0);
+        await(replaced, Status::allHealthy);
+        cluster.pause(2);
+        load.awaitCommits();
+        await(replaced, status -> status.count(Health.DEGRADED) == SHARDS);
+        assertThat(call(cluster, 1, "SET", "k", "new")).isEqualTo(new Reply.Status("OK"));
+        cluster.pause(1);
+      } finally {
+        replaced.kill(List.of(0));
+      }
+      cluster.resume(0);
+      cluster.resume(2);
+
+      for (Instant end = Instant.now().plus(OBSERVATION); Instant.now().isBefore(end); ) {
+        assertThat(call(cluster, 0, "GET", "k")).matches(Reply::asksAgain);
+        assertThat(call(cluster, 2, "GET", "k")).matches(Reply::asksAgain);
+      }
+
+      cluster.resume(1);
+      cluster.awaitHealthy();
+      assertThat(cluster.marks("fenced replica answered", 1, 2)).isPositive();
+      cluster.kill(1);
+      load.awaitCommits();
+      assertThat(call(cluster, 0, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+      load.stopAndAudit();
+    }
+  }
+
+  private LocalCluster withNodeZeroElsewhere(TestCluster cluster, Folder folder)
+      throws IOException {
+    ClusterConfig config = LocalCluster.in(new ClusterFolder(dir)).config();
+    var members = new ArrayList<>(config.nodes());
+    members.set(0, Ports.member(NODES, cluster.port(0), false));
+    var elsewhere = new ClusterFolder(otherMachine);
+    Folders.writeConfig(elsewhere.configFile(), config.withNodes(members));
+    if (folder == Folder.COPY) {
+      try (var paths = Files.walk(cluster.data(0))) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, elsewhere.data(0).resolve(cluster.data(0).relativize(path)));
+        }
+      }
+    }
+    return LocalCluster.in(elsewhere);
+  }
+
+  private static void await(LocalCluster cluster, Predicate<Status> condition)
+      throws InterruptedException {
+    assertThat(cluster.await(TestCluster.PATIENCE, condition))
+        .as(() -> cluster.status().toString())
+        .isPresent();
+  }
+
+  private static Reply call(TestCluster cluster, int node, String... command) throws IOException {
+    try (var client = cluster.connect(node)) {
+      return client.call(command);
+    }
+  }
+}

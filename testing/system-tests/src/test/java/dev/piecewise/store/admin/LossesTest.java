@@ -1,0 +1,175 @@
+package dev.piecewise.store.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.piecewise.store.admin.Losses.Transaction;
+import dev.piecewise.store.admin.Losses.Unknown;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.ShardRow.CollectedRange;
+import dev.piecewise.store.replication.RecoveryHistory;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Sign;
+import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
+import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 serves, and shards 1 and 2 each have one replica left. Each has ten slots. */
+class LossesTest {
+  private final List<List<Sign>> signs =
+      List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  private final long[] forgottenBelow = new long[3];
+  private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
+  private final List<Transaction> atRisk = new ArrayList<>();
+  private final List<Unknown> unknown = new ArrayList<>();
+
+  @Test
+  void whatTwoDamagedShardsAwaitOfEachOtherIsListed() {
+    show(1, 5, Kind.KEYS, List.of(10, 20), "x");
+    show(2, 6, Kind.KEYS, List.of(10, 20), "y");
+
+    list();
+
+    assertThat(atRisk)
+        .extracting(Transaction::lostOn, it -> it.keys().toString())
+        .containsExactly(tuple(List.of(2), "{1=[x]}"), tuple(List.of(1), "{2=[y]}"));
+  }
+
+  @Test
+  void aDecidedAttemptIsListedIfAnyOfItsPartsIsLost() {
+    show(0, 5, Kind.YES, List.of(0, 10, 20));
+    show(1, 5, Kind.YES, List.of(0, 10, 20));
+
+    list();
+
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(2));
+  }
+
+  @Test
+  void whatIsKeptOrNeverCommittedIsNotListed() {
+    forgottenBelow[1] = 4;
+    show(0, 3, Kind.OUTCOME, List.of(0, 10));
+    show(0, 5, Kind.YES, List.of(0, 10));
+    show(1, 5, Kind.YES, List.of(0, 10));
+    show(0, 6, Kind.YES, List.of(0, 10, 20));
+    show(2, 6, Kind.NO, List.of());
+
+    list();
+
+    assertThat(atRisk).isEmpty();
+  }
+
+  @Test
+  void theSlotsAreNamedForWhichTheOthersHaveForgottenTheirVotes() {
+    forgottenBelow[0] = 60;
+    forgottenBelow[1] = 60;
+
+    list();
+
+    assertThat(unknown)
+        .containsExactly(
+            new Unknown(1, 10, 19, null, false),
+            new Unknown(2, 20, 29, "1970-01-01T00:01:00Z", false));
+    assertThat(unknown.getLast().sentences().getLast())
+        .contains("slots 20-29", "cannot know", "half applied");
+    assertThat(unknown.getFirst().sentences()).singleElement().asString().contains("a split");
+  }
+
+  /** Shard 2 went out first, and the other two went on deleting the votes that did not name it. */
+  @Test
+  void votesThatWereThinnedCountAsForgotten() {
+    var collectedRange = new CollectedRange(0, 60, List.of(new SlotRange(20, 29)));
+    thinned.put(0, List.of(collectedRange));
+    thinned.put(1, List.of(collectedRange));
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(0, 6, Kind.OUTCOME, List.of(0, 10, 20));
+    list();
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1, 2));
+    assertThat(unknown)
+        .extracting(Unknown::votesForgottenBefore)
+        .containsExactly("1970-01-01T00:01:00Z", null);
+  }
+
+  private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
+    signs.get(shard).add(new Sign(new AttemptId(stamp, 0, 0), kind, slots, null, List.of(keys)));
+  }
+
+  /** A second listing must repeat nothing. */
+  private void list() {
+    var losses =
+        new Losses(
+            (_, step) -> page(step),
+            new ForcedRecovery.Listener() {
+              @Override
+              public void forcing(ForcedRecovery.Forced group) {}
+
+              @Override
+              public void restoringTopology(int from) {}
+
+              @Override
+              public void atRisk(Transaction transaction) {
+                atRisk.add(transaction);
+              }
+
+              @Override
+              public void unknown(Unknown writes) {
+                unknown.add(writes);
+              }
+            });
+    List<SurvivingReplicas> shards = IntStream.range(0, 3).mapToObj(LossesTest::survivor).toList();
+    assertThat(losses.areListed(shards)).isFalse();
+    losses.list(shards);
+    losses.list(shards);
+    assertThat(losses.areListed(shards)).isTrue();
+  }
+
+  /** All signs are in the log, one on each page. */
+  private AttemptEvidence page(List<?> step) {
+    int shard = (Integer) step.get(1);
+    int index =
+        step.getFirst().equals("LOG")
+            ? Integer.parseInt((String) step.get(3)) - 1
+            : Integer.MAX_VALUE;
+    return index < signs.get(shard).size()
+        ? new AttemptEvidence(
+            Integer.toString(index + 2), 0, List.of(), List.of(signs.get(shard).get(index)))
+        : new AttemptEvidence(
+            null, forgottenBelow[shard], thinned.getOrDefault(shard, List.of()), List.of());
+  }
+
+  private static SurvivingReplicas survivor(int shard) {
+    List<Integer> voters = List.of(0, 1, 2);
+    boolean leads = shard == 0;
+    return new SurvivingReplicas(
+        new GroupHosts(shard, voters, new SlotRange(10 * shard, 10 * shard + 9)),
+        List.of(
+            new ReplicaLog(
+                shard,
+                0,
+                1,
+                leads,
+                leads,
+                true,
+                false,
+                false,
+                false,
+                voters,
+                List.of(),
+                1,
+                9,
+                0,
+                9,
+                0,
+                0,
+                RecoveryHistory.NONE,
+                null,
+                List.of())));
+  }
+}

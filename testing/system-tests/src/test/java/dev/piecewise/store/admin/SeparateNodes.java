@@ -1,0 +1,163 @@
+package dev.piecewise.store.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.Piecewise;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.store.admin.Status.Life;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+
+/** Nodes that are run as on separate machines: each by {@code node}, from a shared file. */
+final class SeparateNodes implements AutoCloseable {
+  private final Path dir;
+  private ClusterConfig config;
+  private final Map<Integer, Process> running = new HashMap<>();
+
+  SeparateNodes(Path dir, ClusterConfig config) throws IOException {
+    this.dir = dir;
+    this.config = config;
+    Folders.writeConfig(file(), config);
+  }
+
+  /** Changes the file for later starts. */
+  void describe(ClusterConfig changed) throws IOException {
+    config = changed;
+    Folders.writeConfig(file(), changed);
+  }
+
+  private Path file() {
+    return dir.resolve("books.json");
+  }
+
+  Path data(int node) {
+    return dir.resolve("node-" + node);
+  }
+
+  /** The node's name service, in the format of {@code /etc/hosts}. */
+  Path hosts(int node) {
+    return dir.resolve("hosts-" + node);
+  }
+
+  private Path logFile(int node) {
+    return dir.resolve("node-" + node + ".log");
+  }
+
+  /** Of its latest start. */
+  String log(int node) throws IOException {
+    return Files.readString(logFile(node));
+  }
+
+  void found(int node, String... flags) {
+    Verb.run("node", "--config", file(), "--id", node, "--data", data(node), "--found", flags)
+        .succeeds();
+  }
+
+  void start(int node, String... flags) throws IOException {
+    var arguments = new ArrayList<>(List.of("--config=" + file(), "--id=" + node));
+    arguments.addAll(List.of(flags));
+    spawn(node, arguments);
+  }
+
+  /** Starts a listed node with {@code --join}, so that it is told which cluster to belong to. */
+  void join(int node, int contact, String... flags) throws IOException {
+    var self = config.node(node);
+    var arguments = new ArrayList<>(List.of(flags));
+    arguments.add("--join=" + config.node(contact).client());
+    arguments.add("--as=" + self.client() + "," + self.peer());
+    spawn(node, arguments);
+  }
+
+  private void spawn(int node, List<String> arguments) throws IOException {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xmx512m"));
+    if (Files.exists(hosts(node))) {
+      command.add("-Djdk.net.hosts.file=" + hosts(node));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(Piecewise.class.getName(), "node", "--until-end-of-input"));
+    command.add("--data=" + data(node));
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    assertThat(running.put(node, builder.redirectOutput(logFile(node).toFile()).start())).isNull();
+  }
+
+  void kill(int node) {
+    running.remove(node).destroyForcibly().onExit().join();
+  }
+
+  /** Demands that the node exits with 2, and says this. */
+  void awaitRefusal(int node, String reason) throws Exception {
+    Process process = running.get(node);
+    assertThat(process.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    running.remove(node);
+    assertThat(process.exitValue()).as(log(node)).isEqualTo(2);
+    assertThat(log(node)).contains(reason);
+  }
+
+  void awaitLog(int node, String text) throws Exception {
+    await("node " + node + " logs '" + text + "'", () -> log(node).contains(text));
+  }
+
+  Status status() {
+    return ClusterSnapshot.of(config).status();
+  }
+
+  void awaitAllUp() throws Exception {
+    await(
+        "all are up",
+        () -> {
+          Status status = status();
+          return status.allHealthy()
+              && status.nodes().stream().allMatch(node -> node.state() == Life.UP);
+        });
+  }
+
+  /** Repeats the command until it has a final reply, or time runs out. */
+  Reply call(int node, String... command) throws IOException {
+    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
+    try (var client = new Client(config.node(node).client().resolve(), TestCluster.PATIENCE)) {
+      Reply reply = client.call(command);
+      while (reply.asksAgain() && Instant.now().isBefore(deadline)) {
+        reply = client.call(command);
+      }
+      return reply;
+    }
+  }
+
+  void await(String what, Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
+    while (!condition.call()) {
+      if (Instant.now().isAfter(deadline)) {
+        var logs = new StringBuilder();
+        for (int node : running.keySet()) {
+          logs.append("\nnode ").append(node).append(":\n").append(log(node));
+        }
+        throw new AssertionError("waited in vain until " + what + logs);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  void killAll() {
+    List.copyOf(running.keySet()).forEach(this::kill);
+  }
+
+  @Override
+  public void close() {
+    killAll();
+  }
+}
