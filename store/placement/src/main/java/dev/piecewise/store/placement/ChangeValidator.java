@@ -97,6 +97,10 @@ final class ChangeValidator {
       case TopologyChange.DeclareLost(var nodes, boolean regardless) ->
           declareLost(nodes, regardless, context);
       case TopologyChange.Join join -> join(join);
+      case TopologyChange.SetWitness(String location) -> {
+        topologyStore.putWitness(location);
+        yield DONE;
+      }
     };
   }
 

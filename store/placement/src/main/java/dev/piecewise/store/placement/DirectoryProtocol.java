@@ -139,6 +139,12 @@ public final class DirectoryProtocol {
     }
   }
 
+  /**
+   * From an operator, when neither the directory nor the witness can be reached: this node's disk
+   * and topology are the latest. It holds only for the start and the topology that were looked at.
+   */
+  public record Resume(long start, long epoch) implements ToNodeAgent {}
+
   /** From an operator: these nodes are lost for good, so their answers are not awaited. */
   public record NodesLost(List<Integer> nodes) implements ToNodeAgent {
     public NodesLost {

@@ -3,10 +3,12 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** How charts and receipts are stored: a row for each entry, so that a change writes little. */
@@ -19,6 +21,7 @@ public final class DirectoryRows {
 
   static final Bytes ERAS = Bytes.of("eras");
 
+  private static final Bytes SETTINGS = Bytes.of("settings");
   private static final Bytes MEMBERS = Bytes.of("m");
   private static final Bytes GROUPS = Bytes.of("g");
   private static final Bytes RECEIPTS = Bytes.of("r");
@@ -36,14 +39,16 @@ public final class DirectoryRows {
         .groups()
         .forEach(
             replicaGroup -> rows.add(new Disk.Put(key(GROUPS, replicaGroup.id()), replicaGroup)));
+    topology.settings().ifPresent(settings -> rows.add(new Disk.Put(SETTINGS, settings)));
     return rows;
   }
 
   /** Deletes every entry of a chart but the directory's own, which any other chart overwrites. */
   static List<Disk.Change> erasure() {
-    return Stream.of(MEMBERS, GROUPS)
-        .<Disk.Change>map(kind -> new Disk.DeleteRange(key(kind, 0), key(kind, Long.MAX_VALUE)))
-        .toList();
+    return List.of(
+        new Disk.DeleteRange(key(MEMBERS, 0), key(MEMBERS, Long.MAX_VALUE)),
+        new Disk.DeleteRange(key(GROUPS, 0), key(GROUPS, Long.MAX_VALUE)),
+        new Disk.Delete(SETTINGS));
   }
 
   static TopologyTimelines erasIn(List<Disk.Row> rows) {
@@ -60,12 +65,15 @@ public final class DirectoryRows {
   public static Topology chartIn(List<Disk.Row> rows, Topology base) {
     List<ClusterMember> members = valuesIn(rows, ClusterMember.class);
     List<ReplicaGroup> groups = valuesIn(rows, ReplicaGroup.class);
+    Optional<ClusterSettings> settings = valuesIn(rows, ClusterSettings.class).stream().findAny();
     long epoch =
-        Stream.concat(
+        Stream.of(
                 members.stream().map(ClusterMember::epoch),
-                groups.stream().map(ReplicaGroup::epoch))
+                groups.stream().map(ReplicaGroup::epoch),
+                settings.stream().map(ClusterSettings::epoch))
+            .flatMap(epochs -> epochs)
             .reduce(base.epoch(), Math::max);
-    return base.with(new Topology(epoch, members, groups));
+    return base.with(new Topology(epoch, members, groups, settings));
   }
 
   static <T> List<T> valuesIn(List<Disk.Row> rows, Class<T> type) {

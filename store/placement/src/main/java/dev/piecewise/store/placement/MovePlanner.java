@@ -53,6 +53,7 @@ final class MovePlanner {
     switch (topologyChange) {
       case TopologyChange.Split _, TopologyChange.SplitAgain _, TopologyChange.Move _ -> keepCalm();
       case TopologyChange.Join _, TopologyChange.Undrain _, TopologyChange.Unpin _ -> calm = 0;
+      case TopologyChange.SetWitness _ -> {}
       case TopologyChange.Drain _, TopologyChange.Remove _, TopologyChange.DeclareLost _ -> {}
     }
   }

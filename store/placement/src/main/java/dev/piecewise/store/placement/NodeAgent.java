@@ -11,10 +11,12 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
@@ -50,7 +52,7 @@ import java.util.TreeSet;
 public final class NodeAgent implements Machine<Object> {
   /** What a host serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(Placement.DESK, DirectoryProtocol.HOST, ReplicaLifecycle.LANDLORD);
+      List.of(Placement.DESK, DirectoryProtocol.HOST, ReplicaLifecycle.LANDLORD, Witness.CLIENT);
 
   /**
    * What a host is told when its node starts.
@@ -76,6 +78,9 @@ public final class NodeAgent implements Machine<Object> {
    * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
    * @param strangers those of them that have answered with another history
    * @param groups those that it has a replica of and should
+   * @param start the name of this start, for {@link DirectoryProtocol.Resume}
+   * @param witness where it takes the witness to be
+   * @param witnessProblem why it has not been able to use that, while it waits
    */
   public record Status(
       Topology chart,
@@ -83,7 +88,11 @@ public final class NodeAgent implements Machine<Object> {
       boolean sure,
       List<Integer> awaited,
       List<Integer> strangers,
-      List<Integer> groups) {}
+      List<Integer> groups,
+      DiskVerdict disk,
+      long start,
+      String witness,
+      Optional<String> witnessProblem) {}
 
   private record Tick() {}
 
@@ -105,6 +114,7 @@ public final class NodeAgent implements Machine<Object> {
   private long ready = Topology.NONE.epoch();
   private TopologyTimelines topologyTimelines = TopologyTimelines.NONE;
   private boolean sure;
+  private long start;
 
   /** Whether it has stored the chart of another history, and only waits for its node to restart. */
   private boolean replaced;
@@ -143,12 +153,17 @@ public final class NodeAgent implements Machine<Object> {
         sure,
         awaited,
         sync == null ? List.of() : sync.strangers(),
-        localReplicas.staying());
+        localReplicas.staying(),
+        sync == null ? DiskVerdict.CURRENT : DiskVerdict.WAITING,
+        start,
+        topology.withFoundingWitness(setting.seed().witness()).witness(),
+        Optional.empty());
   }
 
   @Override
   public void start(Context context) {
     List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);
+    start = context.incarnation();
     topology = DirectoryRows.chartIn(rows, topology);
     topologyTimelines = DirectoryRows.erasIn(rows);
     durable = topology.epoch();
@@ -224,6 +239,13 @@ public final class NodeAgent implements Machine<Object> {
             sync.noteBlank(reply.node());
           }
           stopWaitingFor(List.of(reply.node()), context);
+        }
+      }
+      case DirectoryProtocol.Resume(long seen, long epoch) -> {
+        if (seen == start && epoch <= topology.epoch() && sync != null) {
+          sync = null;
+          syncedAt = topology.epoch();
+          settle(context);
         }
       }
       case DirectoryProtocol.NodesLost(List<Integer> nodes) -> {

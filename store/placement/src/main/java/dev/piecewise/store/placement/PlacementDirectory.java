@@ -7,6 +7,7 @@ import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -25,7 +26,7 @@ public final class PlacementDirectory implements Machine<Object> {
 
   /** The types that it puts in its table. A host stores some of them too. */
   public static final List<Class<?>> STORED =
-      List.of(ClusterMember.class, ReplicaGroup.class, ChangeRecord.class, TopologyTimelines.class);
+      List.of(ClusterMember.class, ReplicaGroup.class, ClusterSettings.class, ChangeRecord.class, TopologyTimelines.class);
 
   private final Topology founding;
   private final PlacementSettings settings;

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -104,6 +105,14 @@ final class TopologyStore {
 
   private void put(ClusterMember clusterMember) {
     put(new Topology(clusterMember.epoch(), List.of(clusterMember), List.of()));
+  }
+
+  void putWitness(String location) {
+    if (!location.equals(draft.witness())) {
+      long epoch = draft.epoch() + 1;
+      var settings = new ClusterSettings(epoch, location, draft.witness(), draft.generation());
+      put(new Topology(epoch, List.of(), List.of(), Optional.of(settings)));
+    }
   }
 
   /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */

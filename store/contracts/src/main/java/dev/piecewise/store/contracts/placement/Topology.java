@@ -18,8 +18,9 @@ import java.util.stream.Collectors;
  *
  * @param members in order of id
  * @param groups in order of id
+ * @param settings empty in a part that leaves them as they are, and if the cluster never had any
  */
-public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGroup> groups) {
+public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGroup> groups, Optional<ClusterSettings> settings) {
   /** What a node knows that has lost its disk. */
   public static final Topology NONE = new Topology(ShardMap.FOUNDING - 1, List.of(), List.of());
 
@@ -29,6 +30,10 @@ public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGrou
   public Topology {
     members = List.copyOf(members);
     groups = List.copyOf(groups);
+  }
+
+  public Topology(long epoch, List<ClusterMember> members, List<ReplicaGroup> groups) {
+    this(epoch, members, groups, Optional.empty());
   }
 
   /** A new cluster's chart. */
@@ -48,6 +53,23 @@ public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGrou
       int id, Optional<ReplicaGroup.OwnedSlots> share, List<Integer> nodes) {
     return new ReplicaGroup(
         id, ShardMap.FOUNDING, share, nodes, ShardMap.FOUNDING, false, Optional.empty());
+  }
+
+  /** This topology of a cluster that was founded with a witness, or with {@link Witness#NONE}. */
+  public Topology withFoundingWitness(String location) {
+    return settings.isPresent() || location.equals(Witness.NONE)
+        ? this
+        : new Topology(epoch, members, groups, Optional.of(ClusterSettings.founding(location)));
+  }
+
+  /** Where the witness is, or {@link Witness#NONE}. */
+  public String witness() {
+    return settings.map(ClusterSettings::witness).orElse(Witness.NONE);
+  }
+
+  /** See {@link ClusterSettings#generation}. */
+  public long generation() {
+    return settings.map(ClusterSettings::generation).orElse(0L);
   }
 
   /** Only in a whole chart, where ids have no gaps. */
@@ -178,7 +200,8 @@ public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGrou
     return new Topology(
         epoch,
         members.stream().filter(clusterMember -> clusterMember.epoch() > known).toList(),
-        groups.stream().filter(replicaGroup -> replicaGroup.epoch() > known).toList());
+        groups.stream().filter(replicaGroup -> replicaGroup.epoch() > known).toList(),
+        settings.filter(it -> it.epoch() > known));
   }
 
   /** This chart, brought up to date by the part of a later one that it lacks. */
@@ -186,7 +209,8 @@ public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGrou
     return new Topology(
         later.epoch,
         overlay(members, later.members, ClusterMember::id),
-        overlay(groups, later.groups, ReplicaGroup::id));
+        overlay(groups, later.groups, ReplicaGroup::id),
+        later.settings.or(() -> settings));
   }
 
   /**
@@ -195,6 +219,10 @@ public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGrou
    */
   public long fingerprint() {
     long hash = epoch;
+    // A node may know the founding witness only from its own folder, or not at all.
+    if (settings.orElse(null) instanceof ClusterSettings it && it.epoch() > ShardMap.FOUNDING) {
+      hash = mix(mix(hash, it.epoch()), it.generation());
+    }
     for (ClusterMember clusterMember : members) {
       hash = mix(mix(hash, clusterMember.id()), clusterMember.epoch());
     }

@@ -64,6 +64,12 @@ public sealed interface TopologyChange {
   }
 
   /**
+   * Names the cluster's {@link Witness}, or {@link Witness#NONE}. The location must have been
+   * claimed for this cluster. It is done once that witness has the directory's record.
+   */
+  record SetWitness(String location) implements TopologyChange {}
+
+  /**
    * Gives a new node its id. A node that is known by its peer address keeps the one it has, unless
    * it has been removed.
    */

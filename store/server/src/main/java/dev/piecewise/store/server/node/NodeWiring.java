@@ -10,6 +10,7 @@ import dev.piecewise.runtime.codec.TypeTable;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -76,7 +77,8 @@ final class NodeWiring {
                 NodeAgent.INTERFACES,
                 ReplicaSupervisor.INTERFACES,
                 PlacementDirectory.INTERFACES,
-                AutoSplitter.INTERFACES)
+                AutoSplitter.INTERFACES,
+ List.<Interface<?>>of(Witness.STORE))
             .flatMap(List::stream)
             .toList(),
         Stream.of(

@@ -130,6 +130,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                   : modelTopology.assign(node, ClusterMember.Role.REMOVED);
       case TopologyChange.Join join -> request.changeOutcome = modelTopology.admit(join);
       case TopologyChange.Move _,
+          TopologyChange.SetWitness _,
           TopologyChange.Unpin _,
           TopologyChange.DeclareLost _,
           TopologyChange.SplitAgain _ ->
@@ -160,6 +161,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
       }
       case TopologyChange.Drain _ -> List.of(tooFew);
       case TopologyChange.Unpin _,
+          TopologyChange.SetWitness _,
           TopologyChange.Undrain _,
           TopologyChange.Remove _,
           TopologyChange.SplitAgain _,

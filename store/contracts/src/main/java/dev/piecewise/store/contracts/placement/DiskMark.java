@@ -1,0 +1,11 @@
+package dev.piecewise.store.contracts.placement;
+
+/**
+ * How far a node's disk has come. The node syncs each mark before it shows it to anyone, so a disk
+ * that lacks a mark which is on record has gone back.
+ *
+ * @param serial counts the node's starts. It is above that of every start that was on record
+ * @param start the random name of that start
+ * @param count rises about once a second while that start lasts
+ */
+public record DiskMark(int node, long serial, long start, long count) {}

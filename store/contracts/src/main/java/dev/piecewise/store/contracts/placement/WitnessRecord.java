@@ -1,0 +1,28 @@
+package dev.piecewise.store.contracts.placement;
+
+import java.util.List;
+
+/**
+ * What the directory's leader copies to the {@link Witness}, after its log has committed all of it.
+ * The store adds the name of the cluster's founding.
+ *
+ * @param position its place in the directory's log: a count of the writes that logged marks
+ * @param topology the whole of it
+ * @param marks the last that the directory has logged for each node, in order of node
+ */
+public record WitnessRecord(long position, Topology topology, List<DiskMark> marks) {
+  public WitnessRecord {
+    marks = List.copyOf(marks);
+  }
+
+  public long generation() {
+    return topology.generation();
+  }
+
+  /** The latest record counts, so a deposed leader that writes late does no harm. */
+  public boolean isLaterThan(WitnessRecord other) {
+    return generation() != other.generation()
+        ? generation() > other.generation()
+        : position > other.position;
+  }
+}
