@@ -26,7 +26,12 @@ public final class PlacementDirectory implements Machine<Object> {
 
   /** The types that it puts in its table. A host stores some of them too. */
   public static final List<Class<?>> STORED =
-      List.of(ClusterMember.class, ReplicaGroup.class, ClusterSettings.class, ChangeRecord.class, TopologyTimelines.class);
+      List.of(
+          ClusterMember.class,
+          ReplicaGroup.class,
+          ClusterSettings.class,
+          ChangeRecord.class,
+          TopologyTimelines.class);
 
   private final Topology founding;
   private final PlacementSettings settings;

@@ -20,7 +20,11 @@ import java.util.stream.Collectors;
  * @param groups in order of id
  * @param settings empty in a part that leaves them as they are, and if the cluster never had any
  */
-public record Topology(long epoch, List<ClusterMember> members, List<ReplicaGroup> groups, Optional<ClusterSettings> settings) {
+public record Topology(
+    long epoch,
+    List<ClusterMember> members,
+    List<ReplicaGroup> groups,
+    Optional<ClusterSettings> settings) {
   /** What a node knows that has lost its disk. */
   public static final Topology NONE = new Topology(ShardMap.FOUNDING - 1, List.of(), List.of());
 

@@ -78,7 +78,7 @@ final class NodeWiring {
                 ReplicaSupervisor.INTERFACES,
                 PlacementDirectory.INTERFACES,
                 AutoSplitter.INTERFACES,
- List.<Interface<?>>of(Witness.STORE))
+                List.<Interface<?>>of(Witness.STORE))
             .flatMap(List::stream)
             .toList(),
         Stream.of(

@@ -64,7 +64,8 @@ final class ModelTopology {
       case TopologyChange.Remove(int node) -> foregoneRemoval(node);
       case TopologyChange.DeclareLost _, TopologyChange.SplitAgain _ ->
           throw new UnexpectedInput("no promise spans a forced recovery");
-      case TopologyChange.Unpin _, TopologyChange.Join _, TopologyChange.SetWitness _ -> Optional.empty();
+      case TopologyChange.Unpin _, TopologyChange.Join _, TopologyChange.SetWitness _ ->
+          Optional.empty();
     };
   }
 
