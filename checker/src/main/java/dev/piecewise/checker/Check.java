@@ -5,6 +5,7 @@ import dev.piecewise.checker.drive.LibraryReplayer;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
+import dev.piecewise.checker.trace.StepMatching;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.machine.Context;
 import java.nio.file.Path;
@@ -244,8 +245,17 @@ public final class Check implements Cloneable {
   }
 
   public Replay replay(Path trace, Options options) {
+    return replay(trace, options, StepMatching.EXACT);
+  }
+
+  /** Runs a trace again, and overlooks the fields that records have gained or lost since. */
+  public Replay replayStored(Path trace) {
+    return replay(trace, Options.standard(), StepMatching.SHARED_FIELDS);
+  }
+
+  private Replay replay(Path trace, Options options, StepMatching matching) {
     return library == null
-        ? Replayer.replay(this, TraceFile.read(trace), options)
+        ? Replayer.replay(this, TraceFile.read(trace), options, matching)
         : LibraryReplayer.replay(this, TraceFile.read(trace), options);
   }
 

@@ -9,6 +9,7 @@ import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.ReplayComparison;
+import dev.piecewise.checker.trace.StepMatching;
 import dev.piecewise.checker.trace.Trace;
 import java.util.List;
 
@@ -19,7 +20,7 @@ public final class LibraryReplayer {
   /** Follows the trace as far as it can, and then once more to see that the run repeats. */
   public static Replay replay(Check check, Trace trace, Options options) {
     var libraryCheck = new LibraryCheck(check);
-    var replayComparison = new ReplayComparison(trace);
+    var replayComparison = new ReplayComparison(trace, StepMatching.EXACT);
     try (var workerPool = new WorkerPool(options)) {
       Violation violation =
           workerPool.supervise(() -> follow(libraryCheck, trace, replayComparison));

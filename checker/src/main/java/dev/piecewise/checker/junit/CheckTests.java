@@ -8,6 +8,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.plant.Patch;
+import dev.piecewise.checker.plant.PlantedReplay;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,7 +68,7 @@ public final class CheckTests {
   /**
    * A test for each trace in a folder. Following it as far as possible must break nothing. If a
    * patch of the same name puts its bug back, it must still catch that. Without one it must still
-   * be the same run, up to its last step.
+   * be the same run, up to its last step. Fields that records have gained or lost do not count.
    */
   public static Stream<DynamicTest> staysFixed(Suite suite, Path folder) {
     try (Stream<Path> files = Files.list(folder)) {
@@ -87,15 +88,15 @@ public final class CheckTests {
         suite
             .find(name)
             .orElseThrow(() -> new AssertionError("the suite has no check " + name))
-            .replay(file);
+            .replayStored(file);
     Assertions.assertTrue(replay.violation().isEmpty(), replay::report);
     Assertions.assertNotEquals(Replay.Outcome.UNDECIDED, replay.outcome(), replay::report);
-    Optional<Patch> bug = Relapse.patchOf(file);
+    Optional<Patch> bug = PlantedReplay.patchOf(file);
     if (bug.isPresent()) {
-      Relapse relapse = Relapse.of(suite, file, bug.get());
+      PlantedReplay planted = PlantedReplay.of(suite, file, bug.get());
       Assertions.assertTrue(
-          relapse.caught(),
-          () -> relapse.report() + "The trace no longer catches the bug of " + bug.get().file());
+          planted.caught(),
+          () -> planted.report() + "The trace no longer catches the bug of " + bug.get().file());
     } else {
       Assertions.assertTrue(
           replay.holds(),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,11 +34,17 @@ public final class Patch {
   private static final Pattern FIELD = Pattern.compile("([A-Z][\\w-]*): +(.*)");
 
   private final Path file;
+  private final String preamble;
   private final Map<String, String> header = new LinkedHashMap<>();
   private final List<Hunk> hunks = new ArrayList<>();
 
   private Patch(Path file, List<String> lines) {
     this.file = file;
+    preamble =
+        lines.stream()
+            .takeWhile(line -> !line.matches("(---|\\+\\+\\+|diff) .*"))
+            .map(line -> line + "\n")
+            .collect(Collectors.joining());
     lines.stream()
         .map(FIELD::matcher)
         .takeWhile(field -> field.matches())
@@ -109,19 +116,36 @@ public final class Patch {
   /** The new text of each file that this changes. Nothing is written. */
   public Map<Path, String> applyTo(Path root) throws IOException {
     var texts = new LinkedHashMap<Path, String>();
-    for (Hunk hunk : hunks) {
-      Path source = root.resolve(hunk.file()).toAbsolutePath().normalize();
-      try {
-        if (!Files.isRegularFile(source)) {
-          throw new BadPatch("there is no " + hunk.file());
-        }
-        String text = texts.containsKey(source) ? texts.get(source) : Files.readString(source);
-        texts.put(source, String.join("\n", hunk.applyTo(text.lines().toList())) + "\n");
-      } catch (BadPatch stale) {
-        throw new BadPatch(name() + " no longer applies: " + stale.getMessage());
+    for (String path : files()) {
+      Path source = root.resolve(path).toAbsolutePath().normalize();
+      if (!Files.isRegularFile(source)) {
+        throw new BadPatch(name() + " no longer applies: there is no " + path);
       }
+      texts.put(source, applyTo(path, Files.readString(source)));
     }
     return texts;
+  }
+
+  /** The new text of one of the files that this changes. */
+  String applyTo(String path, String text) {
+    List<String> lines = text.lines().toList();
+    try {
+      for (Hunk hunk : hunks) {
+        lines = hunk.file().equals(path) ? hunk.applyTo(lines) : lines;
+      }
+    } catch (BadPatch stale) {
+      throw new BadPatch(name() + " no longer applies: " + stale.getMessage());
+    }
+    return String.join("\n", lines) + "\n";
+  }
+
+  List<String> files() {
+    return hunks.stream().map(Hunk::file).distinct().toList();
+  }
+
+  /** The header and the prose. */
+  String preamble() {
+    return preamble;
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.ReplayComparison;
+import dev.piecewise.checker.trace.StepMatching;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.World;
 import java.util.List;
@@ -21,11 +22,11 @@ import java.util.List;
 public final class Replayer {
   private Replayer() {}
 
-  public static Replay replay(Check check, Trace trace, Options options) {
-    var replayComparison = new ReplayComparison(trace);
+  public static Replay replay(Check check, Trace trace, Options options, StepMatching matching) {
+    var replayComparison = new ReplayComparison(trace, matching);
     try (var workerPool = new WorkerPool(options)) {
       var checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));
-      workerPool.supervise(() -> run(checkSession, trace, replayComparison));
+      workerPool.supervise(() -> run(checkSession, trace, matching, replayComparison));
       return replayComparison.held();
     } catch (Counterexample found) {
       return replayComparison.violated(found.violation);
@@ -35,11 +36,14 @@ public final class Replayer {
   }
 
   private static World run(
-      CheckSession checkSession, Trace trace, ReplayComparison replayComparison) {
+      CheckSession checkSession,
+      Trace trace,
+      StepMatching matching,
+      ReplayComparison replayComparison) {
     World world = checkSession.newWorld(true);
     for (Trace.Entry entry : trace.entries()) {
       List<StepInput> possible = world.possible();
-      StepInput stepInput = entry.among(possible).orElse(null);
+      StepInput stepInput = matching.find(entry, possible).orElse(null);
       if (stepInput == null) {
         replayComparison.impossible(entry, possible);
         continue;

@@ -11,6 +11,7 @@ public final class ReplayComparison {
   private static final int MOST_ALTERNATIVES_SHOWN = 6;
 
   private final Trace trace;
+  private final StepMatching matching;
   private final StringBuilder report = new StringBuilder();
   private int step;
   private boolean anyTaken;
@@ -18,8 +19,9 @@ public final class ReplayComparison {
   private int divergedAt;
   private String divergence;
 
-  public ReplayComparison(Trace trace) {
+  public ReplayComparison(Trace trace, StepMatching matching) {
     this.trace = trace;
+    this.matching = matching;
   }
 
   /** The trace's next step cannot be taken. */
@@ -44,7 +46,7 @@ public final class ReplayComparison {
   }
 
   public void compare(Trace.Entry before, Trace.Entry now) {
-    if (!now.equals(before)) {
+    if (!matching.isSame(before, now)) {
       diverge("it now goes like this:\n" + now.text(step).stripTrailing());
     }
   }

@@ -81,10 +81,14 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
     /** The input that this entry names, if it is possible. */
     public Optional<StepInput> among(List<StepInput> possible) {
       return possible.stream()
-          .filter(each -> mayBeCalled(each, input))
+          .filter(this::mayName)
           .filter(each -> input.startsWith(nameOf(each, List.of())))
           .filter(each -> nameOf(each, possible).equals(input))
           .findFirst();
+    }
+
+    boolean mayName(StepInput stepInput) {
+      return mayBeCalled(stepInput, input);
     }
 
     /** Far cheaper than to print a message, and in a large system thousands are possible. */

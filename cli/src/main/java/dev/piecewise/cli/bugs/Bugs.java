@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The catalogue: every patch under {@code bugs/}. */
 public final class Bugs {
@@ -48,6 +49,16 @@ public final class Bugs {
           .forEach(patch -> selected.putIfAbsent(patch.file(), patch));
     }
     return List.copyOf(selected.values());
+  }
+
+  /** The stored traces of the store's old bugs. Each has a patch of its name that puts it back. */
+  public static List<Path> traces() throws IOException {
+    try (Stream<Path> files = Files.walk(root().resolve("store"), 3)) {
+      return files
+          .filter(file -> file.getParent().endsWith("traces") && file.toString().endsWith(".trace"))
+          .sorted()
+          .toList();
+    }
   }
 
   /** A place for a bug's classes and traces. They outlast the verb, until the next clean build. */

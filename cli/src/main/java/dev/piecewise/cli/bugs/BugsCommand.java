@@ -101,6 +101,13 @@ public final class BugsCommand implements Callable<Integer> {
   private boolean list;
 
   @Option(
+      names = "--refresh",
+      description =
+          "Bring stale patches and stored traces up to date instead. Exits with 1 if a bug cannot"
+              + " be planted, or is no longer found.")
+  private boolean refresh;
+
+  @Option(
       names = "--json",
       description = "Print one JSON document; progress goes to standard error.")
   private boolean json;
@@ -114,6 +121,33 @@ public final class BugsCommand implements Callable<Integer> {
     }
     ObjectNode document = new ObjectMapper().createObjectNode();
     ArrayNode rows = document.putArray("bugs");
+    boolean asExpected = refresh ? refresh(rows) : measure(rows);
+    if (json) {
+      spec.commandLine().getOut().println(document.toPrettyString());
+    }
+    return asExpected ? Exit.HELD : Exit.FAILED;
+  }
+
+  private boolean refresh(ArrayNode rows) throws IOException, InterruptedException {
+    List<Refresh.Report> reports =
+        RefreshAll.run(
+            names,
+            new Refresh.Effort(time, threads, firstSeed, seeds),
+            report -> {
+              if (!report.done().isEmpty()) {
+                say(report.toString());
+              }
+            });
+    for (Refresh.Report report : reports) {
+      ObjectNode row = rows.addObject().put("name", report.bug()).put("in_order", report.inOrder());
+      report.done().forEach(row.putArray("done")::add);
+    }
+    long inOrder = reports.stream().filter(Refresh.Report::inOrder).count();
+    say("%d of %d bugs are in order.".formatted(inOrder, reports.size()));
+    return inOrder == reports.size();
+  }
+
+  private boolean measure(ArrayNode rows) throws IOException, InterruptedException {
     List<Patch> bugs = Bugs.select(names);
     boolean asExpected = true;
     if (!list) {
@@ -128,10 +162,7 @@ public final class BugsCommand implements Callable<Integer> {
         asExpected &= measure(bug, row);
       }
     }
-    if (json) {
-      spec.commandLine().getOut().println(document.toPrettyString());
-    }
-    return asExpected ? Exit.HELD : Exit.FAILED;
+    return asExpected;
   }
 
   /** Returns whether the searches did what they should. */

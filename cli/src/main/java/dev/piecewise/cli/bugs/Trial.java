@@ -18,6 +18,7 @@ import java.util.Locale;
  *
  * @param check the check that was violated, or null
  * @param replays whether that check's trace showed the violation again in a fresh process
+ * @param trace that trace, or null unless it replays
  * @param seconds from the start of the process to the violation, or to the end of the search
  * @param cpuSeconds what the whole process used meanwhile, its compilers and collectors included
  */
@@ -27,6 +28,7 @@ record Trial(
     String check,
     String violation,
     boolean replays,
+    Path trace,
     double seconds,
     double cpuSeconds) {
 
@@ -65,6 +67,7 @@ record Trial(
         failed == null ? null : failed.get("name").asText(),
         failed == null ? null : failed.get("violation").asText(),
         replays,
+        replays ? Path.of(failed.get("trace").asText()) : null,
         report.path("search_seconds").asDouble(),
         report.path("search_cpu_seconds").asDouble());
   }

@@ -1,11 +1,9 @@
-package dev.piecewise.checker.junit;
+package dev.piecewise.checker.plant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
-import dev.piecewise.checker.plant.Overlay;
-import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
@@ -20,9 +18,9 @@ import java.util.stream.Stream;
  * A trace's replay with its bug put back. A fix and an unrelated change both make a replay diverge,
  * and only the bug itself can tell them apart.
  */
-record Relapse(boolean caught, String report) {
+public record PlantedReplay(boolean caught, String report) {
   /** The patch of the trace's name beside it, or else in the nearest {@code bugs} folder above. */
-  static Optional<Patch> patchOf(Path trace) throws IOException {
+  public static Optional<Patch> patchOf(Path trace) throws IOException {
     String name = trace.getFileName().toString().replaceFirst("\\.trace$", "");
     Path beside = trace.resolveSibling(name + Patch.SUFFIX);
     if (Files.exists(beside)) {
@@ -39,20 +37,11 @@ record Relapse(boolean caught, String report) {
   }
 
   /** Replays in a process of its own, and leaves the sources and the build as they are. */
-  static Relapse of(Suite suite, Path trace, Patch patch) throws IOException, InterruptedException {
-    Path folder = Files.createTempDirectory("piecewise-relapse");
+  public static PlantedReplay of(Suite suite, Path trace, Patch patch)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("piecewise-planted");
     try {
-      Process replay =
-          Overlay.compile(patch, patch.root(), folder)
-              .java(Relapse.class, List.of(suite.getClass().getName(), trace.toString()))
-              .redirectErrorStream(true)
-              .start();
-      try {
-        String report = new String(replay.getInputStream().readAllBytes(), UTF_8);
-        return new Relapse(replay.waitFor() == 0, report);
-      } finally {
-        replay.destroyForcibly();
-      }
+      return of(suite.getClass().getName(), trace, Overlay.compile(patch, patch.root(), folder));
     } finally {
       try (Stream<Path> files = Files.walk(folder)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -62,13 +51,29 @@ record Relapse(boolean caught, String report) {
     }
   }
 
+  /** Replays with a bug that is already compiled, and a suite that is named by its class. */
+  public static PlantedReplay of(String suite, Path trace, Overlay planted)
+      throws IOException, InterruptedException {
+    Process replay =
+        planted
+            .java(PlantedReplay.class, List.of(suite, trace.toString()))
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String report = new String(replay.getInputStream().readAllBytes(), UTF_8);
+      return new PlantedReplay(replay.waitFor() == 0, report);
+    } finally {
+      replay.destroyForcibly();
+    }
+  }
+
   /** Takes a suite's class and a trace, and exits with 0 if the trace's promise breaks. */
   public static void main(String[] arguments) throws ReflectiveOperationException {
     var constructor = Class.forName(arguments[0]).asSubclass(Suite.class).getDeclaredConstructor();
     constructor.setAccessible(true);
     Path file = Path.of(arguments[1]);
     Trace trace = TraceFile.read(file);
-    Replay replay = constructor.newInstance().find(trace.check()).orElseThrow().replay(file);
+    Replay replay = constructor.newInstance().find(trace.check()).orElseThrow().replayStored(file);
     System.out.println(replay.report());
     boolean caught =
         replay.violation().filter(it -> it.headline().contains(trace.headline())).isPresent();
