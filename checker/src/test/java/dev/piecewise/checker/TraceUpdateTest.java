@@ -54,7 +54,8 @@ class TraceUpdateTest {
       if (message instanceof Amount amount && booksLater) {
         context.send(BOB.at(1), new After.Book(amount.cents()));
       } else {
-        int cents = message instanceof Amount amount ? amount.cents() : ((After.Book) message).cents();
+        int cents =
+            message instanceof Amount amount ? amount.cents() : ((After.Book) message).cents();
         Require.that(cents <= balance, "no overdraft");
       }
     }
@@ -65,7 +66,11 @@ class TraceUpdateTest {
 
   @BeforeEach
   void recordTheOverdraft() {
-    trace = check(10, false, new Before.Debit(1), new Before.Debit(50)).run(OPTIONS.traces(folder)).trace().orElseThrow();
+    trace =
+        check(10, false, new Before.Debit(1), new Before.Debit(50))
+            .run(OPTIONS.traces(folder))
+            .trace()
+            .orElseThrow();
   }
 
   private static Check check(int balance, boolean booksLater, Object... debits) {
@@ -78,7 +83,8 @@ class TraceUpdateTest {
 
   private void assertUpdateRecurs(Check check) {
     assertThat(check.replayStored(trace).violation()).isEmpty();
-    assertThat(check.replay(updatedFor(check).orElseThrow()).outcome()).isEqualTo(Replay.Outcome.RECURRED);
+    assertThat(check.replay(updatedFor(check).orElseThrow()).outcome())
+        .isEqualTo(Replay.Outcome.RECURRED);
   }
 
   @Test
@@ -96,7 +102,12 @@ class TraceUpdateTest {
 
   @Test
   void anUpdateFindsTheMessageInsideANewWrapper() {
-    assertUpdateRecurs(check(10, false, new After.Signed(new Before.Debit(1)), new After.Signed(new Before.Debit(50))));
+    assertUpdateRecurs(
+        check(
+            10,
+            false,
+            new After.Signed(new Before.Debit(1)),
+            new After.Signed(new Before.Debit(50))));
   }
 
   @Test

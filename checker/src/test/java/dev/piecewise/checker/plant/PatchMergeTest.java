@@ -69,7 +69,9 @@ class PatchMergeTest {
 
   @Test
   void aChangeOfTheBugsOwnTokensIsAConflict() throws IOException {
-    Files.writeString(root.resolve("Election.java"), SOURCE.replace("yes.size() > members.size() / 2", "isMajority(yes)"));
+    Files.writeString(
+        root.resolve("Election.java"),
+        SOURCE.replace("yes.size() > members.size() / 2", "isMajority(yes)"));
     assertThatThrownBy(() -> new PatchMerge(root, scratch).merged(patch))
         .isInstanceOf(BadPatch.class)
         .hasMessageContaining("its own tokens changed");
