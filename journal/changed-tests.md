@@ -606,3 +606,10 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 ## One more route of B28
 
 `known-issues/run B28` has an eleventh case, an initializer that is set off by name. The other ten are as they were.
+
+## Records that gain and lose fields
+
+| Change | Why it is as strict |
+|---|---|
+| `SchemaTest` pins rows and messages apart | Stricter for rows: it also refuses an appended component that would read as null, and a type that leaves a sealed interface. A message may change only with the peer protocol's version |
+| A sample of `CodecTest` has empty containers where it had null ones, and a count of facts is 4 where it was 3 | Null containers now read as empty, which a new test asserts. The fourth fact is new |

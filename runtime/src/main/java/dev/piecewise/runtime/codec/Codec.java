@@ -14,10 +14,10 @@ import java.util.Set;
  * outside can only select among those types: they never name a class to load. Thread-safe.
  *
  * <p>A record's components are numbered by position. Types and enum constants have the {@link
- * TypeNumbers} that the codec is given. So it is compatible to add a type or a constant, or to
- * append a component, which reads as zero or null from older bytes and is skipped by older readers.
- * With a {@link TypeTable}, so is a rename. Anything else is not, and {@link #breaks} tells a test
- * so.
+ * TypeNumbers} that the codec is given. A component that the bytes lack reads as zero, as an empty
+ * container, or else as null, so a container that was written as null comes back empty. A field
+ * that the record lacks is skipped. {@link SchemaRules} says which changes keep earlier bytes
+ * readable, and {@link #breaks} applies them for a test.
  */
 public final class Codec {
   /** Two bytes can ask for an object, so a value's size alone does not bound the heap it takes. */
@@ -134,9 +134,8 @@ public final class Codec {
     return typeRegistry.facts();
   }
 
-  /** The lines of an earlier {@link #schema} that no longer hold. Empty means compatible. */
+  /** Why this codec cannot read all bytes of an earlier {@link #schema}. Empty if it can. */
   public List<String> breaks(List<String> pinned) {
-    List<String> current = schema();
-    return pinned.stream().filter(fact -> !current.contains(fact)).toList();
+    return new SchemaRules(pinned, schema()).violations();
   }
 }

@@ -131,6 +131,10 @@ record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer secon
     }
   }
 
+  Object empty() {
+    return gather(List.of(), false);
+  }
+
   private Object gather(List<Object> elements, boolean hasNull) {
     return switch (kind) {
       case LIST -> hasNull ? Collections.unmodifiableList(elements) : List.copyOf(elements);

@@ -39,8 +39,24 @@ final class FieldHandles {
       return explicitCastArguments(
           MethodHandles.dropArguments(bound("readWhole", field), 1, int.class), wanted);
     }
-    Object absent = Array.get(Array.newInstance(type, 1), 0);
+    Object absent =
+        typeSerializer instanceof ContainerSerializer container
+            ? container.empty()
+            : Array.get(Array.newInstance(type, 1), 0);
     return bound("readValue", field, typeSerializer, absent).asType(wanted);
+  }
+
+  /** From (in, depth) to nothing: passes over a retired field. */
+  static MethodHandle skipper(int field) throws ReflectiveOperationException {
+    return MethodHandles.dropArguments(bound("skip", field), 1, int.class);
+  }
+
+  static void skip(int field, CodedInputStream in) throws IOException {
+    int tag = in.getLastTag();
+    if (WireFormat.getTagFieldNumber(tag) == field && !TypeSerializer.isEnd(tag)) {
+      in.skipField(tag);
+      in.readTag();
+    }
   }
 
   static void writeWhole(int field, CodedOutputStream out, long number) throws IOException {

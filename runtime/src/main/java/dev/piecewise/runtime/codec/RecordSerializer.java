@@ -16,9 +16,11 @@ import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * A record: a field for each component that is not zero or null, in order.
+ * A record: a field for each component that is not zero or null, in order. The fields' numbers pass over those that are retired.
  *
  * <p>Its {@link FieldHandles} are joined into one method handle for writing and one for reading.
  * The JIT compiler makes of each what a code generator would have written, with no boxing and no
@@ -28,6 +30,7 @@ final class RecordSerializer implements TypeSerializer {
   private final Class<?> type;
   private final int number;
   private final RecordComponent[] components;
+  private final int[] fields;
 
   /** From (out, record) to nothing. */
   private MethodHandle writer;
@@ -35,10 +38,19 @@ final class RecordSerializer implements TypeSerializer {
   /** From (in, depth) to the record. */
   private MethodHandle reader;
 
-  RecordSerializer(Class<?> type, int number) {
+  RecordSerializer(Class<?> type, int number, Set<Integer> retired) {
     this.number = number;
     this.type = type;
     this.components = type.getRecordComponents();
+    this.fields =
+        IntStream.iterate(FIRST_FIELD, field -> field + 1)
+            .filter(field -> !retired.contains(field))
+            .limit(components.length)
+            .toArray();
+  }
+
+  int fieldOf(int component) {
+    return component < 0 ? TYPE_FIELD : fields[component];
   }
 
   /** Takes its components' shapes. Comes after construction, since it may be among them. */
@@ -49,10 +61,13 @@ final class RecordSerializer implements TypeSerializer {
       // What is folded in last runs first.
       for (int i = shapes.size() - 1; i >= 0; i--) {
         Class<?> part = components[i].getType();
-        MethodHandle write = FieldHandles.writer(FIRST_FIELD + i, part, shapes.get(i));
+        MethodHandle write = FieldHandles.writer(fields[i], part, shapes.get(i));
         writer = foldArguments(writer, filterArguments(write, 1, getter(components[i])));
         reader =
-            foldArguments(reader, i, FieldHandles.reader(FIRST_FIELD + i, part, shapes.get(i)));
+            foldArguments(reader, i, FieldHandles.reader(fields[i], part, shapes.get(i)));
+        for (int retired = fields[i] - 1; retired > fieldOf(i - 1); retired--) {
+          reader = foldArguments(reader, i, FieldHandles.skipper(retired));
+        }
       }
       reader = reader.asType(reader.type().changeReturnType(Object.class));
     } catch (ReflectiveOperationException e) {
@@ -103,13 +118,13 @@ final class RecordSerializer implements TypeSerializer {
     } catch (Throwable e) {
       throw new MalformedValue(type.getName() + " refuses its components", e);
     }
-    skipNewerFields(in);
+    skipLaterFields(in);
     return value;
   }
 
-  private void skipNewerFields(CodedInputStream in) throws IOException {
+  private void skipLaterFields(CodedInputStream in) throws IOException {
     for (int tag = in.getLastTag(); !TypeSerializer.isEnd(tag); tag = in.readTag()) {
-      if (WireFormat.getTagFieldNumber(tag) < FIRST_FIELD + components.length) {
+      if (WireFormat.getTagFieldNumber(tag) <= fieldOf(components.length - 1)) {
         throw new MalformedValue(type.getName() + " has a field out of place");
       }
       in.skipField(tag);

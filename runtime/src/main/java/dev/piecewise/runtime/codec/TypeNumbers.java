@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.codec;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /** The numbers by which encoded bytes name their types and enum constants. */
@@ -29,4 +30,9 @@ public interface TypeNumbers {
 
   /** Likewise. The constants of each enum are numbered on their own. */
   int of(Enum<?> constant);
+
+  /** The numbers of the fields that a record once had. They are skipped, and never used again. */
+  default Set<Integer> retiredFieldsOf(Class<?> record) {
+    return Set.of();
+  }
 }

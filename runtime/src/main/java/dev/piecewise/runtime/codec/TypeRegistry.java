@@ -21,9 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Every type reachable from the registered ones, with its number and shape. Fixed once built. */
 final class TypeRegistry {
+  /** Ends the fact that a type is written by itself, or in a component of type Object. */
+  static final String ROOT = " root";
+
   record Entry(Class<?> type, int number, TypeSerializer shape) {}
 
   private final IdentityHashMap<Class<?>, Entry> byType = new IdentityHashMap<>();
@@ -50,15 +54,43 @@ final class TypeRegistry {
     var references = new RefSerializer();
     add(Ref.class, references);
     facts.add("#%d is Ref".formatted(numbers.of(Ref.class)));
-    shapeOf(Envelope.class);
+    addRoot(Envelope.class);
     for (Interface<?> face : interfaces) {
       references.register(face);
       facts.add("interface " + face.name());
-      shapeOf(face.messages());
+      addRoot(face.messages());
     }
     for (Class<?> type : types) {
-      shapeOf(type);
+      addRoot(type);
     }
+  }
+
+  private void addRoot(Type type) {
+    TypeSerializer shape = shapeOf(type);
+    boolean hasNumber = shape instanceof RecordSerializer || shape instanceof EnumSerializer;
+    (hasNumber ? List.of(shape.spelling()) : admittedBy(shape))
+        .forEach(root -> facts.add(root + ROOT));
+  }
+
+  /** The types that the sealed interfaces in a declared type permit. */
+  private List<String> admittedBy(TypeSerializer shape) {
+    return switch (shape) {
+      case PolymorphicSerializer open -> permittedBy(open.bound()).map(numbers::of).map(n -> "#" + n).toList();
+      case ContainerSerializer container ->
+          Stream.of(container.first(), container.second())
+              .flatMap(element -> admittedBy(element).stream())
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  private static Stream<Class<?>> permittedBy(Class<?> type) {
+    if (type.isRecord() || type.isEnum()) {
+      return Stream.of(type);
+    }
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(TypeRegistry::permittedBy)
+        : Stream.empty();
   }
 
   Entry entryFor(Class<?> type) {
@@ -122,7 +154,7 @@ final class TypeRegistry {
     if (type.isRecord() && type != Ref.class) {
       // A generic record's components are open, so what they may hold has to be known.
       for (Type argument : arguments) {
-        shapeOf(argument instanceof TypeVariable<?> ? Object.class : argument);
+        addRoot(argument instanceof TypeVariable<?> ? Object.class : argument);
       }
     }
     if (byType.containsKey(type)) {
@@ -146,9 +178,12 @@ final class TypeRegistry {
   }
 
   private TypeSerializer addRecord(Class<?> type) {
-    var shape = new RecordSerializer(type, numbers.of(type));
+    var shape = new RecordSerializer(type, numbers.of(type), numbers.retiredFieldsOf(type));
     add(type, shape);
     facts.add(shape.spelling());
+    for (int field : numbers.retiredFieldsOf(type)) {
+      facts.add("%s %d %s".formatted(shape.spelling(), field, TypeTable.RETIRED));
+    }
     var parts = new ArrayList<TypeSerializer>();
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
@@ -164,10 +199,9 @@ final class TypeRegistry {
       // An int and an Integer differ in what their absence means.
       String spelling =
           component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
-      facts.add(
-          "%s %d %s: %s"
-              .formatted(
-                  shape.spelling(), TypeSerializer.FIRST_FIELD + i, component.getName(), spelling));
+      String field = shape.spelling() + " " + shape.fieldOf(i);
+      facts.add("%s %s: %s".formatted(field, component.getName(), spelling));
+      admittedBy(part).forEach(admitted -> facts.add(field + " admits " + admitted));
     }
     shape.define(parts);
     return shape;

@@ -12,14 +12,16 @@ import java.util.Set;
  * 20 com.example.Put
  * 21 com.example.Colour RED=0 GREEN=1
  * 22 retired
+ * 23 com.example.Paint retired:3,5
  * </pre>
  *
- * A rename changes one line and no encoded bytes. A retired number cannot be given out again.
+ * A rename changes one line and no encoded bytes. A retired number cannot be given out again. The
+ * last line says that a record no longer has its fields 3 and 5. A first component is field 2.
  */
 public final class TypeTable implements TypeNumbers {
-  private static final String RETIRED = "retired";
+  static final String RETIRED = "retired";
 
-  private record Line(int number, Map<String, Integer> constants) {}
+  private record Line(int number, Map<String, Integer> constants, Set<Integer> retiredFields) {}
 
   private final String source;
   private final Map<String, Line> byName = new HashMap<>();
@@ -33,10 +35,17 @@ public final class TypeTable implements TypeNumbers {
 
   private void add(String line) {
     require(
-        line.matches("[1-9]\\d{0,8} \\S+( \\w+=\\d{1,9})*"),
-        "the line '%s' is not NUMBER TYPE [CONSTANT=NUMBER...]",
+        line.matches("[1-9]\\d{0,8} \\S+(( \\w+=\\d{1,9})*| retired:\\d{1,4}(,\\d{1,4})*)"),
+        "the line '%s' is not NUMBER TYPE [CONSTANT=NUMBER... | retired:FIELD,...]",
         line);
-    String[] words = line.split(" ", -1);
+    String[] parts = line.split(" " + RETIRED + ":", -1);
+    var retiredFields = new HashSet<Integer>();
+    if (parts.length > 1) {
+      for (String field : parts[1].split(",", -1)) {
+        retiredFields.add(Integer.valueOf(field));
+      }
+    }
+    String[] words = parts[0].split(" ", -1);
     int number = Integer.parseInt(words[0]);
     require(taken.add(number), "the number %d is used twice", number);
     var constants = new HashMap<String, Integer>();
@@ -50,7 +59,7 @@ public final class TypeTable implements TypeNumbers {
           words[1]);
     }
     require(
-        words[1].equals(RETIRED) || byName.put(words[1], new Line(number, constants)) == null,
+        words[1].equals(RETIRED) || byName.put(words[1], new Line(number, constants, Set.copyOf(retiredFields))) == null,
         "%s is listed twice",
         words[1]);
   }
@@ -76,6 +85,11 @@ public final class TypeTable implements TypeNumbers {
         constants.values().stream().max(Integer::compare).orElse(-1) + 1,
         type.getName());
     return constants.get(constant.name());
+  }
+
+  @Override
+  public Set<Integer> retiredFieldsOf(Class<?> record) {
+    return lineOf(record).retiredFields();
   }
 
   private Line lineOf(Class<?> type) {

@@ -46,6 +46,9 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
 public final class Network implements AutoCloseable {
+  /** Nodes of different versions refuse each other. */
+  public static final int PROTOCOL_VERSION = Hello.FORMAT_VERSION;
+
   static final String DROPPED_FOR_SLOW_PEER = "runtime: frames dropped for a slow peer";
 
   private static final Logger log = LoggerFactory.getLogger(Network.class);

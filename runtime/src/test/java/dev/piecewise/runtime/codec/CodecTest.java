@@ -77,7 +77,7 @@ class CodecTest {
               Map.of("ü", List.of(1L, 2L), "", List.of()),
               new TreeMap<>(Map.of(Bytes.of("k"), Colour.RED)),
               Optional.of(new Boxed<>(new Positive(1)))),
-          new Containers(List.of(), null, Map.of(), null, Optional.empty()),
+          new Containers(List.of(), Set.of(), Map.of(), new TreeMap<>(), Optional.empty()),
           new Disk.Put(Bytes.of("key"), new Disk.DeleteRange(Bytes.EMPTY, Bytes.of("z"))),
           new Envelope(FACE.at(1), Map.of(Colour.RED, FACE.at(2))),
           "text",
@@ -88,6 +88,12 @@ class CodecTest {
     for (Object sample : SAMPLES) {
       assertThat(CODEC.decode(CODEC.encode(sample))).isEqualTo(sample);
     }
+  }
+
+  @Test
+  void anAbsentContainerReadsAsEmpty() {
+    assertThat(CODEC.decode(CODEC.encode(new Containers(null, null, null, null, null))))
+        .isEqualTo(new Containers(List.of(), Set.of(), Map.of(), new TreeMap<>(), Optional.empty()));
   }
 
   @Test
@@ -135,7 +141,7 @@ class CodecTest {
         pinned.stream().map(fact -> fact.replace(" 2 first", " 3 first")).toList();
     assertThat(CODEC.breaks(swapped))
         .containsExactly("#" + TypeNumbers.DERIVED.of(Pair.class) + " 3 first: long");
-    assertThat(Codec.of(List.of(), List.of()).breaks(pinned)).hasSize(3);
+    assertThat(Codec.of(List.of(), List.of()).breaks(pinned)).hasSize(4);
   }
 
   @Test

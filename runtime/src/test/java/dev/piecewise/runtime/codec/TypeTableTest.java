@@ -24,7 +24,7 @@ class TypeTableTest {
   private static final String PAINT = "100 " + Paint.class.getName() + "\n";
   private static final String COLOUR = "101 " + Colour.class.getName();
 
-  private static Codec codec(Class<?> type, String lines) {
+  static Codec codec(Class<?> type, String lines) {
     var table = new StringBuilder(lines).append('\n');
     int number = 0;
     for (String builtIn :

@@ -59,7 +59,7 @@ final class ChangeSubmission {
             break;
           }
           heard = Instant.now();
-          ChangeReport changeReport = Json.read(json, ChangeReport.class);
+          ChangeReport changeReport = Json.readReply(json, ChangeReport.class);
           if (changeReport.result() != ChangeReport.State.PENDING) {
             return changeReport;
           }

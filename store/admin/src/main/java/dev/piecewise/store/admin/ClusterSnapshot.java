@@ -148,7 +148,7 @@ public record ClusterSnapshot(
       Address node, String question, Class<T> answer, Duration patience) {
     try (var client = new Client(node.resolve(), patience)) {
       return client.call("PIECEWISE", question) instanceof Reply.Bulk(String json)
-          ? Optional.of(Json.read(json, answer))
+          ? Optional.of(Json.readReply(json, answer))
           : Optional.empty();
     } catch (IOException | IllegalArgumentException _) {
       return Optional.empty();

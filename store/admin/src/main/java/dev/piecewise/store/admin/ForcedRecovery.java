@@ -474,7 +474,7 @@ final class ForcedRecovery {
         Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
       Reply reply = client.call(command);
       if (reply instanceof Reply.Bulk(String json)) {
-        return Json.read(json, answer);
+        return Json.readReply(json, answer);
       }
       throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
     } catch (IOException _) {

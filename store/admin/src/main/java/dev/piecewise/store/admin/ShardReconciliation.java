@@ -157,7 +157,7 @@ final class ShardReconciliation {
     try (var client =
         Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
       return client.call("PIECEWISE", "RECONCILE", runId) instanceof Reply.Bulk(String json)
-          ? Optional.of(Json.read(json, ReconciliationReport.class))
+          ? Optional.of(Json.readReply(json, ReconciliationReport.class))
           : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();

@@ -3,6 +3,7 @@ package dev.piecewise.store.replication;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +13,7 @@ public final class Replication {
   public static final List<Interface<?>> INTERFACES = List.of(Log.REPLICA, Raft.PEER);
 
   /** The types that a replica stores, besides its client's commands. */
-  public static final List<Class<?>> STORED_TYPES = List.of(RaftEntry.class);
+  public static final List<Class<?>> STORED_TYPES = List.of(RaftEntry.class, LogDependency.class);
 
   /** The pool for the entries that a node's replicas keep on disk for followers that lag. */
   public static final String KEPT_LOG = "kept log";

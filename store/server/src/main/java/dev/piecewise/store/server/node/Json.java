@@ -3,6 +3,7 @@ package dev.piecewise.store.server.node;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -25,10 +26,24 @@ public final class Json {
     }
   }
 
-  /** Throws {@link IllegalArgumentException}, with one sentence, if the text is no such value. */
+  /**
+   * Reads a file. An unknown field is refused, since it is likely a typing error.
+   *
+   * @throws IllegalArgumentException with one sentence, if the text is no such value
+   */
   public static <T> T read(String text, Class<T> type) {
+    return type.cast(read(text, MAPPER.readerFor(type)));
+  }
+
+  /** Reads a node's reply. An unknown field is ignored, since a later release may have added it. */
+  public static <T> T readReply(String text, Class<T> type) {
+    return type.cast(read(
+        text, MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)));
+  }
+
+  private static Object read(String text, ObjectReader reader) {
     try {
-      T value = MAPPER.readValue(text, type);
+      Object value = reader.readValue(text);
       ClusterConfig.require(value != null, "it holds nothing");
       return value;
     } catch (ValueInstantiationException failure) {

@@ -79,14 +79,19 @@ final class NodeWiring {
                 AutoSplitter.INTERFACES)
             .flatMap(List::stream)
             .toList(),
-        Stream.of(
+        storedTypes(),
+        typeTable());
+  }
+
+  /** The types of the rows in a data folder. */
+  static List<Class<?>> storedTypes() {
+    return Stream.of(
                 Replication.STORED_TYPES,
                 TableReplica.VALUE_TYPES,
                 Participant.STORED,
                 PlacementDirectory.STORED)
             .flatMap(List::stream)
-            .toList(),
-        typeTable());
+            .toList();
   }
 
   static TypeTable typeTable() {

@@ -53,6 +53,16 @@ class ClusterConfigTest {
   }
 
   @Test
+  void aReplyMayGainAFieldButAFileMayNot() {
+    String grown = FILE.replaceFirst("\\{", "{\"later\": [1, {\"a\": 2}],");
+
+    assertThat(Json.readReply(grown, ClusterConfig.class))
+        .isEqualTo(Json.read(FILE, ClusterConfig.class));
+    assertThatThrownBy(() -> Json.read(grown, ClusterConfig.class))
+        .hasMessage("there is no field \"later\"");
+  }
+
+  @Test
   void aFileMayLeaveOutWhatHasADefault() {
     ClusterConfig config = Json.read(FILE, ClusterConfig.class);
 

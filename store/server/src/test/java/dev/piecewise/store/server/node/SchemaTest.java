@@ -2,22 +2,45 @@ package dev.piecewise.store.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.net.Network;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** Folders outlive builds, so what a node stores and sends may grow but must not change. */
+/**
+ * Compares the types with those of the last release. Each run writes this build's schemas to {@code
+ * target}, from where a release pins them.
+ */
 class SchemaTest {
-  private static final Path PINNED = Path.of("schema.txt");
+  @Test
+  void whatTheLastReleaseStoredIsStillReadable() throws IOException {
+    Codec stored = Codec.of(List.of(), NodeWiring.storedTypes(), NodeWiring.typeTable());
+    Files.write(Path.of("target", "stored-schema.txt"), stored.schema());
+
+    assertThat(stored.breaks(Files.readAllLines(Path.of("stored-schema.txt"))))
+        .as(
+            "changes that make old folders unreadable; see SchemaRules. For a component that was"
+                + " only renamed, change its name in stored-schema.txt")
+        .isEmpty();
+  }
 
   @Test
-  void theBytesOfEarlierBuildsStillMeanTheSame() throws Exception {
-    Path current = Files.write(Path.of("target", "schema.txt"), NodeWiring.codec().schema());
+  void aPeerOfTheLastReleaseIsUnderstoodOrRefused() throws IOException {
+    String version = "peer protocol " + Network.PROTOCOL_VERSION;
+    var current = new ArrayList<>(List.of(version));
+    current.addAll(NodeWiring.codec().schema());
+    Files.write(Path.of("target", "peer-schema.txt"), current);
+    List<String> released = Files.readAllLines(Path.of("peer-schema.txt"));
+    List<String> breaks = NodeWiring.codec().breaks(released.subList(1, released.size()));
 
-    assertThat(NodeWiring.codec().breaks(Files.readAllLines(PINNED)))
-        .as("facts that no longer hold. If no folder or peer relies on them, pin %s", current)
-        .isEmpty();
+    assertThat(breaks.isEmpty() || !released.getFirst().equals(version))
+        .as("These changes to messages need a new Hello.FORMAT_VERSION: %s", breaks)
+        .isTrue();
   }
 
   @Test
