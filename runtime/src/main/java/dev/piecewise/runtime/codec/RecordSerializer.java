@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * A record: a field for each component that is not zero or null, in order. The fields' numbers pass over those that are retired.
+ * A record: a field for each component that is not zero or null, in order. The fields' numbers pass
+ * over those that are retired.
  *
  * <p>Its {@link FieldHandles} are joined into one method handle for writing and one for reading.
  * The JIT compiler makes of each what a code generator would have written, with no boxing and no
@@ -63,8 +64,7 @@ final class RecordSerializer implements TypeSerializer {
         Class<?> part = components[i].getType();
         MethodHandle write = FieldHandles.writer(fields[i], part, shapes.get(i));
         writer = foldArguments(writer, filterArguments(write, 1, getter(components[i])));
-        reader =
-            foldArguments(reader, i, FieldHandles.reader(fields[i], part, shapes.get(i)));
+        reader = foldArguments(reader, i, FieldHandles.reader(fields[i], part, shapes.get(i)));
         for (int retired = fields[i] - 1; retired > fieldOf(i - 1); retired--) {
           reader = foldArguments(reader, i, FieldHandles.skipper(retired));
         }

@@ -75,7 +75,8 @@ final class TypeRegistry {
   /** The types that the sealed interfaces in a declared type permit. */
   private List<String> admittedBy(TypeSerializer shape) {
     return switch (shape) {
-      case PolymorphicSerializer open -> permittedBy(open.bound()).map(numbers::of).map(n -> "#" + n).toList();
+      case PolymorphicSerializer open ->
+          permittedBy(open.bound()).map(numbers::of).map(n -> "#" + n).toList();
       case ContainerSerializer container ->
           Stream.of(container.first(), container.second())
               .flatMap(element -> admittedBy(element).stream())

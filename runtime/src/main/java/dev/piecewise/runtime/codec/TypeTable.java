@@ -59,7 +59,8 @@ public final class TypeTable implements TypeNumbers {
           words[1]);
     }
     require(
-        words[1].equals(RETIRED) || byName.put(words[1], new Line(number, constants, Set.copyOf(retiredFields))) == null,
+        words[1].equals(RETIRED)
+            || byName.put(words[1], new Line(number, constants, Set.copyOf(retiredFields))) == null,
         "%s is listed twice",
         words[1]);
   }

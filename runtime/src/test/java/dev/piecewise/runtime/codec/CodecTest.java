@@ -93,7 +93,8 @@ class CodecTest {
   @Test
   void anAbsentContainerReadsAsEmpty() {
     assertThat(CODEC.decode(CODEC.encode(new Containers(null, null, null, null, null))))
-        .isEqualTo(new Containers(List.of(), Set.of(), Map.of(), new TreeMap<>(), Optional.empty()));
+        .isEqualTo(
+            new Containers(List.of(), Set.of(), Map.of(), new TreeMap<>(), Optional.empty()));
   }
 
   @Test

@@ -37,8 +37,10 @@ public final class Json {
 
   /** Reads a node's reply. An unknown field is ignored, since a later release may have added it. */
   public static <T> T readReply(String text, Class<T> type) {
-    return type.cast(read(
-        text, MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)));
+    return type.cast(
+        read(
+            text,
+            MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)));
   }
 
   private static Object read(String text, ObjectReader reader) {

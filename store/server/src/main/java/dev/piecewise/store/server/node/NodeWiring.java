@@ -86,12 +86,12 @@ final class NodeWiring {
   /** The types of the rows in a data folder. */
   static List<Class<?>> storedTypes() {
     return Stream.of(
-                Replication.STORED_TYPES,
-                TableReplica.VALUE_TYPES,
-                Participant.STORED,
-                PlacementDirectory.STORED)
-            .flatMap(List::stream)
-            .toList();
+            Replication.STORED_TYPES,
+            TableReplica.VALUE_TYPES,
+            Participant.STORED,
+            PlacementDirectory.STORED)
+        .flatMap(List::stream)
+        .toList();
   }
 
   static TypeTable typeTable() {
