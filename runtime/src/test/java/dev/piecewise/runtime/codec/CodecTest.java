@@ -91,6 +91,7 @@ class CodecTest {
   }
 
   @Test
+  @SuppressWarnings("NullOptional") // Nulls leave the fields out, as an older record would.
   void anAbsentContainerReadsAsEmpty() {
     assertThat(CODEC.decode(CODEC.encode(new Containers(null, null, null, null, null))))
         .isEqualTo(
