@@ -224,8 +224,8 @@ public record Topology(
   public long fingerprint() {
     long hash = epoch;
     // A node may know the founding witness only from its own folder, or not at all.
-    if (settings.orElse(null) instanceof ClusterSettings it && it.epoch() > ShardMap.FOUNDING) {
-      hash = mix(mix(hash, it.epoch()), it.generation());
+    if (settings.isPresent() && settings.get().epoch() > ShardMap.FOUNDING) {
+      hash = mix(mix(hash, settings.get().epoch()), generation());
     }
     for (ClusterMember clusterMember : members) {
       hash = mix(mix(hash, clusterMember.id()), clusterMember.epoch());
