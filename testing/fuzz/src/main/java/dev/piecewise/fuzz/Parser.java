@@ -15,6 +15,7 @@ import dev.piecewise.store.server.node.ConfigTarget;
 import dev.piecewise.store.server.node.InquiriesTarget;
 import dev.piecewise.store.server.node.ValuesTarget;
 import dev.piecewise.store.server.resp.RequestsTarget;
+import dev.piecewise.store.server.witness.WitnessTarget;
 import java.util.Locale;
 import java.util.function.Supplier;
 
@@ -31,6 +32,7 @@ public enum Parser {
   SEGMENTS(SegmentsTarget::new),
   TABLES(TablesTarget::new),
   OWNER(OwnerTarget::new),
+  WITNESS(WitnessTarget::new),
   CONFIG(ConfigTarget::new),
   TRACES(TracesTarget::new),
   RECORDINGS(RecordingsTarget::new),

@@ -1,0 +1,188 @@
+package dev.piecewise.store.server.witness;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.server.witness.WitnessFile.Kind;
+import dev.piecewise.store.server.witness.WitnessFile.Name;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * One cluster's view of its witness: a folder outside every node's disk, in which the latest file
+ * counts. Any number of processes may use it at once, with no lock. Every method blocks for as long
+ * as the folder's file system does, and an {@link IOException} means that it is out of reach.
+ *
+ * <p>Only a claim puts a cluster's first file there. So an empty mount point, or a folder that has
+ * been erased, is never taken for a witness that has nothing against a disk.
+ *
+ * @param founding the id of the cluster's founding
+ */
+public record WitnessFolder(Path path, String founding) {
+  private static final String DRAFT = ".draft";
+  private static final int MOST_LISTINGS = 8;
+  private static final long MOST_BYTES = 256 << 20;
+
+  /**
+   * Makes the folder if need be, and shows that a new cluster could claim it. All founders may do
+   * so at the same time.
+   */
+  public static void prepare(Path path) throws IOException {
+    DurableFiles.create(path);
+    requireNone(path, namesIn(path));
+    Path probe = path.resolve("probe." + UUID.randomUUID());
+    Files.write(probe, new byte[1], CREATE_NEW, WRITE, SYNC);
+    Files.delete(probe);
+  }
+
+  /**
+   * Claims the folder for a cluster that has never had a witness.
+   *
+   * @param founder tells an earlier claim of the same founder, which a crash cut short and which is
+   *     replaced, from that of another cluster
+   */
+  public void claimForFounding(String founder) throws IOException {
+    DurableFiles.create(path);
+    for (Name name : namesIn(path)) {
+      var abandoned = new WitnessFile(name, Kind.FOUNDING, Bytes.of(founder));
+      if (name.index() == 0 && read(name).equals(abandoned)) {
+        Files.delete(fileOf(name));
+      }
+    }
+    claim(Kind.FOUNDING, Bytes.of(founder));
+  }
+
+  /** Claims the folder as the next witness of a cluster that exists. It may be repeated. */
+  public void reserve() throws IOException {
+    DurableFiles.create(path);
+    if (!namesIn(path).equals(List.of(first())) || read(first()).kind() != Kind.RESERVED) {
+      claim(Kind.RESERVED, Bytes.EMPTY);
+    }
+  }
+
+  /** Of two claims at once, at least one sees the other's file, and withdraws. */
+  private void claim(Kind kind, Bytes payload) throws IOException {
+    requireNone(path, namesIn(path));
+    put(new WitnessFile(first(), kind, payload));
+    List<Name> others = namesIn(path).stream().filter(name -> !name.equals(first())).toList();
+    if (!others.isEmpty()) {
+      Files.deleteIfExists(fileOf(first()));
+      requireNone(path, others);
+    }
+  }
+
+  /** The latest file. If that is damaged, no earlier one stands in for it. */
+  public WitnessFile latest() throws IOException {
+    for (int listing = 1; ; listing++) {
+      try {
+        return read(ownNames().getLast());
+      } catch (NoSuchFileException pruned) {
+        if (listing == MOST_LISTINGS) {
+          throw pruned;
+        }
+      }
+    }
+  }
+
+  /**
+   * Adds a record durably, and prunes the files before it.
+   *
+   * @return empty if this record is now the latest, and otherwise the file that is
+   */
+  public Optional<WitnessFile> write(long generation, long index, Bytes record) throws IOException {
+    var name = new Name(founding, generation, index);
+    if (!name.isBefore(ownNames().getLast())) {
+      put(new WitnessFile(name, Kind.RECORD, record));
+    }
+    // A writer that was deposed meanwhile prunes its own file here.
+    List<Name> names = ownNames();
+    prune(names.getLast());
+    return names.getLast().equals(name) ? Optional.empty() : Optional.of(latest());
+  }
+
+  private void put(WitnessFile file) throws IOException {
+    Path draft = path.resolve(file.name() + "." + UUID.randomUUID() + DRAFT);
+    try {
+      Files.write(draft, file.encode(), CREATE_NEW, WRITE, SYNC);
+      Files.move(draft, fileOf(file.name()), ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+    DurableFiles.force(path);
+  }
+
+  /**
+   * Deletes earlier files and drafts. None is kept, so that the loss of the latest leaves no older
+   * one to be believed. Another writer may not have synced its file's name yet.
+   */
+  private void prune(Name latest) throws IOException {
+    DurableFiles.force(path);
+    for (String file : filesIn(path)) {
+      if (Name.parse(file.replaceFirst("\\.[0-9a-f-]{36}\\" + DRAFT + "$", ""))
+          .filter(name -> name.founding().equals(founding) && name.isBefore(latest))
+          .isPresent()) {
+        Files.deleteIfExists(path.resolve(file));
+      }
+    }
+  }
+
+  private WitnessFile read(Name name) throws IOException {
+    Path file = fileOf(name);
+    byte[] bytes = Files.size(file) > MOST_BYTES ? new byte[0] : Files.readAllBytes(file);
+    return WitnessFile.decode(name, bytes).orElseThrow(() -> new IOException(file + " is damaged"));
+  }
+
+  /** Oldest first, and never empty. A listing may miss both a new file and the one it replaces. */
+  private List<Name> ownNames() throws IOException {
+    for (int listing = 1; ; listing++) {
+      List<Name> all = namesIn(path);
+      List<Name> own = all.stream().filter(name -> name.founding().equals(founding)).toList();
+      if (!own.isEmpty()) {
+        return own;
+      } else if (listing == MOST_LISTINGS) {
+        throw new IOException(
+            path + (all.isEmpty() ? " holds no record" : " is the witness of another cluster"));
+      }
+    }
+  }
+
+  private Name first() {
+    return new Name(founding, 0, 0);
+  }
+
+  private Path fileOf(Name name) {
+    return path.resolve(name.toString());
+  }
+
+  private static void requireNone(Path path, List<Name> names) throws IOException {
+    if (!names.isEmpty()) {
+      throw new WitnessTaken(path, names.getLast().founding());
+    }
+  }
+
+  private static List<Name> namesIn(Path path) throws IOException {
+    return filesIn(path).stream()
+        .flatMap(file -> Name.parse(file).stream())
+        .sorted(Name.OLDEST_FIRST)
+        .toList();
+  }
+
+  private static List<String> filesIn(Path path) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+}
