@@ -13,8 +13,9 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
- * One file of a witness. Its bytes are a version, the kind, the payload, and a CRC-32C of the file's
- * name and all of those. So a file is believed only whole, and under the name that it was given.
+ * One file of a witness. Its bytes are a version, the kind, the payload, and a CRC-32C of the
+ * file's name and all of those. So a file is believed only whole, and under the name that it was
+ * given.
  */
 public record WitnessFile(Name name, Kind kind, Bytes payload) {
   private static final byte VERSION = 1;
@@ -59,8 +60,7 @@ public record WitnessFile(Name name, Kind kind, Bytes payload) {
 
     @Override
     public String toString() {
-      return String.format(
-          Locale.ROOT, "%s-%019d-%019d.witness", founding, generation, index);
+      return String.format(Locale.ROOT, "%s-%019d-%019d.witness", founding, generation, index);
     }
   }
 
