@@ -124,7 +124,7 @@ class Machines(Nodes):
             w for n in coordinators for w in ("--coordinator", self.addresses(n))]
 
     def found(self, description, *nodes):
-        need(not any(p.wait() for p in [self.node(n, *description, "--id", n, "--found") for n in nodes]), "--found")
+        need(not any(p.wait() for p in [self.node(n, *description, "--id", n, "--found", "--witness", self.dir + "/witness") for n in nodes]), "--found")
 
     def join(self, node, *flags): return self.node(node, "--join", "127.0.0.1:%d" % (PORT + self.contact), "--as", self.addresses(node), *flags)
 

@@ -74,7 +74,6 @@ public final class ClusterIdQuery {
     private final ClusterSecret clusterSecret;
     private final Answer answer;
     private final AtomicBoolean complained = new AtomicBoolean();
-    private final Map<Integer, String> callers = new ConcurrentHashMap<>();
     private final Thread acceptor;
 
     public Responder(ClusterSecret clusterSecret, InetSocketAddress address, Answer answer)
@@ -83,11 +82,6 @@ public final class ClusterIdQuery {
       this.answer = answer;
       listener = Transport.listenOn(address);
       acceptor = Thread.ofVirtual().start(this::accept);
-    }
-
-    /** The running nodes that have dialled this one as their peer, each with its cluster. */
-    public Map<Integer, String> callers() {
-      return Map.copyOf(callers);
     }
 
     /**
@@ -115,12 +109,8 @@ public final class ClusterIdQuery {
             Handshake.listening(clusterSecret, answer.node(), Endpoints.ofAccepted(socket)),
             socket);
         ByteBuf frame = read(socket, Hello.MAX_BYTES);
-        byte kind = frame.getByte(frame.readerIndex());
-        if (kind == Frames.INQUIRY) {
+        if (frame.getByte(frame.readerIndex()) == Frames.INQUIRY) {
           write(socket, answer.toFrame());
-        } else if (kind == Frames.HELLO) {
-          Hello hello = Hello.read(frame);
-          callers.put(hello.from(), hello.cluster());
         }
       } catch (CorruptedFrameException refusal) {
         if (!complained.getAndSet(true)) {

@@ -1,5 +1,8 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessTaken;
+import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
@@ -15,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * The folder of a local cluster: {@code cluster.json}, the {@code secret} unless another is given,
- * and for each node a data folder, a log and a pid file.
+ * the {@code witness}, and for each node a data folder, a log and a pid file.
  *
  * <p>A cluster exists exactly when {@code cluster.json} does, and no node runs before. That file
  * begins as {@code founding.json} and is renamed once every node's folder is ready. So a leftover
@@ -23,6 +26,9 @@ import java.util.stream.IntStream;
  * nothing else ever allows that.
  */
 public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
+  /** As a node spells it, from its data folder. */
+  private static final String WITNESS = "../witness";
+
   public ClusterFolder {
     path = realPath(path.toAbsolutePath().normalize());
   }
@@ -42,6 +48,11 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
 
   public Path data(int node) {
     return path.resolve("node-" + node);
+  }
+
+  /** The witness that the cluster was founded with. */
+  public Path witness() {
+    return data(0).resolve(WITNESS).normalize();
   }
 
   public Path log(int node) {
@@ -110,6 +121,7 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       for (int node = 0; node < Folders.readConfig(intent).nodes().size(); node++) {
         Folders.erase(data(node));
       }
+      Folders.erase(witness());
     }
     try (var strays = Files.newDirectoryStream(path, "node-*")) {
       if (strays.iterator().hasNext()) {
@@ -118,7 +130,15 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
             path + " holds nodes but no cluster.json: put that back, or choose another folder.");
       }
     }
+    try {
+      WitnessFolder.prepare(witness());
+    } catch (WitnessTaken _) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          path + " holds a witness but no cluster.json: put that back, or choose another folder.");
+    }
     Folders.writeConfig(intent, config);
+    claimWitness(config);
     Path scratch = path.resolve(BulkLoader.SCRATCH);
     Folders.erase(scratch);
     try (BulkLoader bulkLoader =
@@ -126,8 +146,41 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       IntStream.range(0, config.nodes().size())
           .parallel()
           .forEach(
-              node -> StoreNode.found(config, node, data(node), Optional.ofNullable(bulkLoader)));
+              node -> StoreNode.found(config, node, data(node), WITNESS, Optional.ofNullable(bulkLoader)));
     }
     Folders.rename(intent, configFile());
+  }
+
+  /**
+   * Gives a witness to a cluster from before there were any. A cluster that has ever had one gets
+   * no blank one here, which would confirm any disk. A folder that names no witness is pointed to
+   * this one, so that a backup from that time is judged like any other.
+   */
+  void provideWitness(ClusterConfig config) throws IOException {
+    List<Path> folders =
+        IntStream.range(0, config.nodes().size())
+            .mapToObj(this::data)
+            .filter(data -> Files.exists(data.resolve("owner")))
+            .toList();
+    if (config.founding() == null || folders.isEmpty()) {
+      return;
+    }
+    if (folders.stream().noneMatch(WitnessLocation::isStoredIn)) {
+      Folders.occupy(witness());
+      try {
+        claimWitness(config);
+      } catch (WitnessTaken _) {
+        // It has records, so these folders are a backup.
+      }
+    }
+    for (Path data : folders) {
+      if (!WitnessLocation.isStoredIn(data)) {
+        WitnessLocation.store(data, WITNESS);
+      }
+    }
+  }
+
+  private void claimWitness(ClusterConfig config) throws IOException {
+    new WitnessFolder(witness(), config.founding().id()).claimForFounding(config.founding().id());
   }
 }

@@ -248,6 +248,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       var wanted = new ArrayList<>(ids);
       List<Integer> silent = silentAmong(wanted);
       int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
+      folder.provideWitness(config);
       Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
       while (!silent.isEmpty()) {
         for (int id : silent) {

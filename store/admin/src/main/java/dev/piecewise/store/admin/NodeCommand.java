@@ -1,5 +1,9 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.witness.WitnessTaken;
+import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
 import dev.piecewise.store.server.node.Address;
@@ -32,7 +36,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs one node in the foreground, for real machines.",
       "Every node gets the same description of the cluster, from a file or from flags, and the same"
-          + " secret. To make a new cluster, first run this once with --found for each node, and"
+          + " secret. To make a new cluster, first run this once with --found and --witness for each node, and"
           + " then start them all. A node that starts on an empty folder never founds anything: it"
           + " waits to copy its shards from the others.",
       "A new node enters a running cluster with --join, and is started the same way ever after."
@@ -51,6 +55,15 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
+
+  @Option(
+      names = "--witness",
+      paramLabel = "FOLDER",
+      description =
+          "With --found: a folder that all machines share, outside every node's disk, by which the"
+              + " cluster knows disks that have gone back. With none, a restart of all nodes waits"
+              + " for resume. Default: PIECEWISE_WITNESS.")
+  private String witness;
 
   /**
    * With this a node cannot outlive the process that started it. It is off since a service's input
@@ -142,6 +155,10 @@ public final class NodeCommand implements Callable<Integer> {
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
     }
+    if (!found && witness != null) {
+      throw new Exit(
+          Exit.BAD_INPUT, "--witness goes with --found: to name another later, run witness FOLDER.");
+    }
     if (found && config.founding() != null) {
       throw new Exit(
           Exit.BAD_INPUT,
@@ -149,8 +166,9 @@ public final class NodeCommand implements Callable<Integer> {
               + " \"founding\".");
     }
     if (found) {
+      String location = prepareWitness();
       try (BulkLoader bulkLoader = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
-        StoreNode.found(config, id, data, Optional.ofNullable(bulkLoader));
+        StoreNode.found(config, id, data, location, Optional.ofNullable(bulkLoader));
       }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
       return Exit.HELD;
@@ -178,7 +196,6 @@ public final class NodeCommand implements Callable<Integer> {
             StoreNode.start(
                 founded.get(),
                 configSource,
-                clusterBootstrap.isConfirmed(),
                 id,
                 data,
                 clusterSecret,
@@ -187,6 +204,31 @@ public final class NodeCommand implements Callable<Integer> {
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();
     return Exit.HELD;
+  }
+
+  /** Returns its location. */
+  private String prepareWitness() {
+    String given = witness == null ? System.getenv().getOrDefault("PIECEWISE_WITNESS", "") : witness;
+    if (given.isEmpty()) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "name the new cluster's witness with --witness or PIECEWISE_WITNESS: a folder that all"
+              + " machines share, outside every node's disk. With --witness none, a restart of all"
+              + " nodes waits for resume.");
+    }
+    Optional<Path> folder = WitnessArgument.folderOf(given, List.of(data));
+    if (folder.isEmpty()) {
+      return Witness.NONE;
+    }
+    try {
+      WitnessFolder.prepare(folder.get());
+      return folder.get().toString();
+    } catch (WitnessTaken taken) {
+      throw new Exit(Exit.BAD_INPUT, taken.getMessage() + ". " + WitnessTaken.ADVICE);
+    } catch (IOException failure) {
+      throw new Exit(
+          Exit.BAD_INPUT, "cannot use the witness: " + DurableFiles.explain(failure) + ".");
+    }
   }
 
   private BulkLoader pack(ClusterConfig config, int id, KeySource keys) {

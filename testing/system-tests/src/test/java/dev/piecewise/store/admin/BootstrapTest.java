@@ -32,6 +32,8 @@ class BootstrapTest {
   private static void foundAndStart(SeparateNodes nodes, String... flags) throws Exception {
     for (int node : ALL) {
       nodes.found(node, flags);
+    }
+    for (int node : ALL) {
       nodes.start(node);
     }
     nodes.awaitAllUp();
@@ -47,6 +49,7 @@ class BootstrapTest {
       Files.move(nodes.data(0), trial);
       Folders.erase(nodes.data(1));
       Folders.erase(nodes.data(2));
+      Folders.erase(nodes.witness());
 
       // One machine is overlooked when the cluster is founded again.
       Files.move(trial, nodes.data(0));
@@ -96,7 +99,7 @@ class BootstrapTest {
 
   /** The nodes that could refuse the folder hold no shard, and are slow to start. */
   @Test
-  void aForeignFolderDoesNotServeBeforeHalfOfTheNodesHaveSeenIt() throws Exception {
+  void aForeignFolderDoesNotServeWhileNoOtherNodeHasSeenIt() throws Exception {
     int port = Ports.freeFor(ALL.size());
     var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
     try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
@@ -106,6 +109,7 @@ class BootstrapTest {
       Path trial = Files.move(nodes.data(0), dir.resolve("trial"));
       Folders.erase(nodes.data(1));
       Folders.erase(nodes.data(2));
+      Folders.erase(nodes.witness());
       foundAndStart(nodes);
       nodes.killAll();
 
@@ -147,20 +151,17 @@ class BootstrapTest {
         nodes.awaitLog(node, "serves clients");
       }
       nodes.awaitAllUp();
-      Path roster = nodes.data(1).resolve("members.json");
-      nodes.await(
-          "node 1 has noted node 2",
-          () -> Files.exists(roster) && Folders.readConfig(roster).ids().equals(ALL));
+      nodes.await("the cluster has grown", () -> nodes.status().heldBy(2) == 1);
+      nodes.awaitAllUp();
 
-      nodes.kill(0);
+      nodes.killAll();
       Folders.erase(nodes.data(0));
       nodes.describe(founder);
-      nodes.found(0);
-      nodes.start(0);
-      nodes.awaitRefusal(0, "dial this node as members of a cluster");
+      nodes.foundWith(nodes.witness(), 0).isRefused("is already the witness of a cluster");
+      assertThat(nodes.data(0)).doesNotExist();
 
-      // With nobody there to object, the founding succeeds.
-      nodes.killAll();
+      // With a witness of its own it is another cluster, which the members must outlive.
+      nodes.foundWith(dir.resolve("another"), 0).succeeds();
       nodes.start(0);
       nodes.awaitLog(0, "serves clients");
       nodes.describe(grown);
@@ -168,6 +169,29 @@ class BootstrapTest {
         nodes.join(node, 0);
         nodes.awaitLog(node, "serves clients");
       }
+
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      nodes.join(0, 1);
+      assertThat(nodes.call(1, "GET", "key")).isEqualTo(new Reply.Bulk("real"));
+    }
+  }
+
+  @Test
+  void foundersThatWerePreparedBeforeTheWitnessWasTakenFoundNothing() throws Exception {
+    var members = List.of(Ports.member(0, Ports.freeFor(1), false));
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      nodes.found(0);
+      Path late = Files.move(nodes.data(0), dir.resolve("late"));
+      nodes.found(0);
+      nodes.start(0);
+      nodes.awaitAllUp();
+      nodes.kill(0);
+
+      Folders.erase(nodes.data(0));
+      Files.move(late, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitRefusal(0, "is already the witness of a cluster");
     }
   }
 

@@ -53,7 +53,7 @@ class FoundingTest {
         {"name": "abandoned", "shards": 9, "nodes": [{"client": "a:1", "peer": "a:2"},
                                                      {"client": "b:1", "peer": "b:2"}]}
         """);
-    node("abandoned", 9, 0, dir.resolve("node-0"), "--found").succeeds();
+    node("abandoned", 9, 0, dir.resolve("node-0"), "--found", "--witness=none").succeeds();
     Files.writeString(Files.createDirectory(dir.resolve("node-1")).resolve("half-made"), "");
     Verb.run("start", "--dir", dir, 0).isRefused("no cluster in");
 
@@ -65,16 +65,28 @@ class FoundingTest {
   @Test
   void foldersThatMayHaveServedAreNeverFoundedAgain() {
     Path data = dir.resolve("node-0");
-    node("books", 2, 0, data, "--found").succeeds();
+    node("books", 2, 0, data, "--found", "--witness=none").succeeds();
 
-    node("books", 2, 0, data, "--found").isRefused("not empty");
+    node("books", 2, 0, data, "--found", "--witness=none").isRefused("not empty");
     Verb.run("up", "--dir", dir, "--port", Ports.freeFor(3)).isRefused("no cluster.json");
     assertThat(data).isNotEmptyDirectory();
   }
 
   @Test
+  void aFoundingNeedsAWitnessOutsideTheDataFolder() throws Exception {
+    Path data = dir.resolve("node-0");
+    Path file = Files.createFile(dir.resolve("file"));
+
+    node("books", 2, 0, data, "--found", "--witness=").isRefused("PIECEWISE_WITNESS");
+    node("books", 2, 0, data, "--found", "--witness=" + data + "/w").isRefused("go back with it");
+    node("books", 2, 0, data, "--found", "--witness=" + file).isRefused("is not a folder");
+    node("books", 2, 0, data, "--witness=none").isRefused("goes with --found");
+    assertThat(data).doesNotExist();
+  }
+
+  @Test
   void aFolderIsRefusedToAnotherClusterLayoutOrNode() {
-    node("books", 2, 0, dir, "--found").succeeds();
+    node("books", 2, 0, dir, "--found", "--witness=none").succeeds();
 
     node("music", 2, 0, dir).isRefused("books");
     node("books", 3, 0, dir).isRefused("2-shards");
@@ -90,7 +102,7 @@ class FoundingTest {
 
       cluster.kill(1);
       Folders.erase(cluster.data(1));
-      node("books", 2, 1, cluster.data(1), "--found").succeeds();
+      node("books", 2, 1, cluster.data(1), "--found", "--witness=none").succeeds();
       cluster.run("start", 1).isRefused("books");
     }
   }

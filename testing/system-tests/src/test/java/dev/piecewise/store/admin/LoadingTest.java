@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,7 +73,7 @@ class LoadingTest {
       assertThatThrownBy(() -> BulkLoader.pack(config, List.of(0), keys, scratch))
           .hasMessageContaining("in use by another load");
 
-      StoreNode.found(config, 0, data, Optional.of(first));
+      StoreNode.found(config, 0, data, Witness.NONE, Optional.of(first));
     }
   }
 
@@ -135,7 +136,7 @@ class LoadingTest {
 
   private Verb found(String name, String... flags) {
     Object[] cluster = {"--cluster", name, "--shards", 2, "--member", "127.0.0.1:1,127.0.0.1:2"};
-    return Verb.run("node", "--found", "--id", 0, "--data", dir.resolve("node"), cluster, flags);
+    return Verb.run("node", "--found", "--witness=none", "--id", 0, "--data", dir.resolve("node"), cluster, flags);
   }
 
   private String file(String name, String text) throws IOException {

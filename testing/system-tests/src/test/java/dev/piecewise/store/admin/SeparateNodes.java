@@ -60,9 +60,18 @@ final class SeparateNodes implements AutoCloseable {
     return Files.readString(logFile(node));
   }
 
+  Path witness() {
+    return dir.resolve("witness");
+  }
+
   void found(int node, String... flags) {
-    Verb.run("node", "--config", file(), "--id", node, "--data", data(node), "--found", flags)
-        .succeeds();
+    foundWith(witness(), node, flags).succeeds();
+  }
+
+  /** Takes a folder, or the word none. */
+  Verb foundWith(Object witness, int node, String... flags) {
+    Object[] self = {"--config", file(), "--id", node, "--data", data(node)};
+    return Verb.run("node", self, "--found", "--witness", witness, flags);
   }
 
   void start(int node, String... flags) throws IOException {

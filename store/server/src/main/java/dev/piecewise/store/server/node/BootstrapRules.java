@@ -28,8 +28,16 @@ import java.util.function.Predicate;
 record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
   sealed interface Decision {}
 
-  /** The folder is to be bound like this. For one that is bound already, most nodes agree. */
-  record Accept(Bound bound) implements Decision {}
+  /**
+   * The folder is to be bound like this. For one that is bound already, most nodes agree.
+   *
+   * @param isNew whether this node has just drawn the founding's id
+   */
+  record Accept(Bound bound, boolean isNew) implements Decision {
+    Accept(Bound bound) {
+      this(bound, false);
+    }
+  }
 
   /** Nothing can be concluded yet. */
   record Undecided(String reason) implements Decision {}
@@ -108,11 +116,19 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
                   + " run --found with the same settings on each")
               .formatted(founders, retentions));
     }
+    List<String> witnesses =
+        founders.stream().map(node -> ((Prepared) answers.get(node)).witness()).toList();
+    if (witnesses.stream().distinct().count() > 1) {
+      return new Undecided(
+          ("the founders %s were prepared with the witnesses %s. Erase their folders, and run"
+                  + " --found with the same witness on each")
+              .formatted(founders, witnesses.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
+    }
     if (self != founders.getFirst()) {
       return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");
     }
     return new Accept(
-        new Bound(own.proposal().redrawn(), proposals.stream().map(ClusterIdentity::id).toList()));
+        new Bound(own.proposal().redrawn(), proposals.stream().map(ClusterIdentity::id).toList()), true);
   }
 
   private Decision confirm(Bound own, Map<Integer, ClusterBinding> answers) {

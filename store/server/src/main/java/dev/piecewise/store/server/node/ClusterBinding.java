@@ -22,8 +22,9 @@ sealed interface ClusterBinding {
    * A founder's folder, as {@code --found} leaves it.
    *
    * @param proposal the settings that it was prepared with; its id is this folder's own nonce
+   * @param witness the location that it was prepared with
    */
-  record Prepared(ClusterIdentity proposal) implements ClusterBinding {
+  record Prepared(ClusterIdentity proposal, String witness) implements ClusterBinding {
     @Override
     public String suffix() {
       return suffixOf("prepared", proposal);
@@ -61,8 +62,12 @@ sealed interface ClusterBinding {
         + "s";
   }
 
-  /** Empty unless the identity is that of a cluster with this name, shards and founders. */
-  static Optional<ClusterBinding> parse(ClusterConfig config, String identity, String nonces) {
+  /**
+   * Empty unless the identity is that of a cluster with this name, shards and founders.
+   *
+   * @param details the witness of a prepared folder, or the nonces of a bound one
+   */
+  static Optional<ClusterBinding> parse(ClusterConfig config, String identity, String details) {
     if (!identity.startsWith(config.layout())) {
       return Optional.empty();
     }
@@ -77,7 +82,7 @@ sealed interface ClusterBinding {
     var clusterIdentity = new ClusterIdentity(parts.group(2), Integer.parseInt(parts.group(3)));
     return Optional.of(
         parts.group(1).equals("prepared")
-            ? new Prepared(clusterIdentity)
-            : new Bound(clusterIdentity, nonces.lines().toList()));
+            ? new Prepared(clusterIdentity, details)
+            : new Bound(clusterIdentity, details.lines().toList()));
   }
 }

@@ -1,5 +1,11 @@
 package dev.piecewise.store.server.node;
 
+import java.util.concurrent.TimeUnit;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.witness.WitnessTaken;
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessAccess;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -46,16 +52,14 @@ public final class ClusterBootstrap {
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
-
-  /** A running cluster dials each of its silent nodes about once a second. */
-  private static final Duration TIME_TO_BE_DIALLED = Duration.ofSeconds(3);
+  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterConfig config;
   private final int id;
   private final Path folder;
   private final ClusterSecret clusterSecret;
   private Duration pause = FIRST_PAUSE;
-  private volatile Optional<Bound> unconfirmed = Optional.empty();
+  private Optional<Bound> unconfirmed = Optional.empty();
 
   public ClusterBootstrap(ClusterConfig config, int id, Path folder, ClusterSecret clusterSecret) {
     this.clusterSecret = clusterSecret;
@@ -96,8 +100,7 @@ public final class ClusterBootstrap {
       }
       return awaitFounding(stored.orElseGet(Unbound::new), cancelled);
     } catch (IOException failure) {
-      throw new StartRefused(
-          "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+      throw StoreNode.cannotUse(folder, failure);
     }
   }
 
@@ -113,14 +116,14 @@ public final class ClusterBootstrap {
     }
   }
 
-  /** Whether the operator's description, or most nodes, have named the folder's founding. */
-  public boolean isConfirmed() {
-    return unconfirmed.isEmpty();
-  }
-
   private Optional<ClusterBinding> stored() throws IOException {
     return FolderOwnership.clusterOf(folder, id)
-        .flatMap(identity -> ClusterBinding.parse(config, identity, noncesIn(folder)));
+        .flatMap(identity -> ClusterBinding.parse(config, identity, noncesIn(folder)))
+        .map(
+            binding ->
+                binding instanceof Prepared(ClusterIdentity proposal, _)
+                    ? new Prepared(proposal, WitnessLocation.storedIn(folder))
+                    : binding);
   }
 
   /** One to a line. Empty if they are not known. */
@@ -133,33 +136,41 @@ public final class ClusterBootstrap {
     }
   }
 
-  /** Half of the described nodes may by now be a minority, or have been removed. */
+  /**
+   * The description that a node took when it joined is never brought up to date, so half of the
+   * nodes in it may be a minority. Such a node goes by its witness.
+   */
   private void confirm(Bound own) throws InterruptedException {
-    Decision decision = poll(own, config);
-    if (decision instanceof Refuse) {
-      Optional<ClusterConfig> present = new CachedMembership(folder).update(config);
-      if (present.isPresent()) {
-        decision = poll(own, present.get());
-      }
-    }
-    unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
+    Decision decision = poll(own);
+    boolean isVouchedFor =
+        decision instanceof Refuse && config.founding() != null && isWitnessed(own);
+    unconfirmed =
+        isVouchedFor || unlessRefused(decision) instanceof Accept
+            ? Optional.empty()
+            : Optional.of(own);
+  }
+
+  private boolean isWitnessed(Bound bound) {
+    String location = WitnessLocation.storedIn(folder);
+    return !location.equals(Witness.NONE)
+        && new WitnessAccess(folder, bound.founding().id())
+            .submit(location, WitnessFolder::latestName)
+            .orTimeout(WITNESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .handle((_, failure) -> failure == null)
+            .join();
   }
 
   private Optional<ClusterConfig> awaitFounding(ClusterBinding own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
     requireClientPort();
-    boolean drawsTheId = own instanceof Prepared && id == config.founders().getFirst();
-    try (var responder = respondAs(own)) {
-      if (drawsTheId) {
-        Thread.sleep(TIME_TO_BE_DIALLED);
-      }
+    try (var _ = respondAs(own)) {
       String logged = "";
       while (!cancelled.getAsBoolean()) {
-        Decision decision = unlessRefused(poll(own, config));
-        if (decision instanceof Accept(Bound bound)) {
-          if (drawsTheId) {
-            requireUnclaimed(bound, responder.callers());
-          }
+        Decision decision = unlessRefused(poll(own));
+        if (decision instanceof Accept accept && own instanceof Prepared founder) {
+          decision = consultWitness(founder, accept);
+        }
+        if (decision instanceof Accept(Bound bound, _)) {
           ClusterConfig founded = foundedAs(bound);
           bind(own, bound);
           log.info("This node now belongs to {}.", founded.identity());
@@ -178,25 +189,30 @@ public final class ClusterBootstrap {
     }
   }
 
-  /** The nodes that joined a cluster after its description was made cannot be asked, but dial. */
-  private void requireUnclaimed(Bound own, Map<Integer, String> callers) {
-    List<Integer> claimants =
-        callers.keySet().stream()
-            .filter(node -> node >= config.nodes().size())
-            .filter(
-                node ->
-                    ClusterBinding.parse(config, callers.get(node), "").orElse(null)
-                            instanceof Bound other
-                        && !other.founding().equals(own.founding()))
-            .sorted()
-            .toList();
-    if (!claimants.isEmpty()) {
+  /**
+   * The first founder claims the witness for the id that it has drawn. Each other founder must find
+   * that claim, which shows that their machines share the folder.
+   */
+  private Decision consultWitness(Prepared own, Accept accept) throws IOException {
+    if (own.witness().equals(Witness.NONE)) {
+      return accept;
+    }
+    var witness =
+        new WitnessFolder(WitnessLocation.resolve(folder, own.witness()), accept.bound().founding().id());
+    try {
+      if (accept.isNew()) {
+        witness.claimForFounding(own.proposal().id());
+      }
+      witness.latestName();
+      return accept;
+    } catch (WitnessTaken taken) {
       throw new StartRefused(
-          ("%s was prepared by --found, but nodes %s dial this node as members of a cluster that"
-                  + " was founded without it. To make this node a member of that cluster, start it"
-                  + " on an empty folder with --join. To found a new one, stop them first, or"
-                  + " give it another name.")
-              .formatted(folder, claimants));
+          "This node founds nothing, since %s. %s".formatted(taken.getMessage(), WitnessTaken.ADVICE),
+          taken);
+    } catch (IOException failure) {
+      return new Undecided(
+          "it cannot use the witness, which every founder's machine must share: "
+              + DurableFiles.explain(failure));
     }
   }
 
@@ -216,15 +232,15 @@ public final class ClusterBootstrap {
       return new ClusterIdQuery.Responder(
           clusterSecret,
           peer.resolve(),
-          new ClusterIdQuery.Answer(id, config.layout() + own.suffix(), ""));
+          new ClusterIdQuery.Answer(id, config.layout() + own.suffix(), own instanceof Prepared founder ? founder.witness() : ""));
     } catch (IOException failure) {
       throw StoreNode.cannotListen("peers", peer, failure);
     }
   }
 
   /** Asks all other nodes at once, and returns as soon as their answers settle the matter. */
-  private Decision poll(ClusterBinding own, ClusterConfig cluster) throws InterruptedException {
-    var rules = new BootstrapRules(id, cluster.ids(), cluster.founders());
+  private Decision poll(ClusterBinding own) throws InterruptedException {
+    var rules = new BootstrapRules(id, config.ids(), config.founders());
     InetSocketAddress home = config.node(id).peer().resolve();
     Map<Integer, ClusterBinding> answers = new ConcurrentHashMap<>(Map.of(id, own));
     BlockingQueue<Integer> finished = new LinkedBlockingQueue<>();
@@ -233,7 +249,7 @@ public final class ClusterBootstrap {
       Thread.startVirtualThread(
           () -> {
             try {
-              ClusterIdQuery.ask(clusterSecret, home, node, cluster.node(node).peer().resolve())
+              ClusterIdQuery.ask(clusterSecret, home, node, config.node(node).peer().resolve())
                   .filter(answer -> answer.node() == node)
                   .flatMap(
                       answer -> ClusterBinding.parse(config, answer.cluster(), answer.details()))

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
@@ -85,12 +86,11 @@ final class JitWarmup {
       ClusterConfig config = scratchCluster();
       ClusterSecret clusterSecret = ClusterSecret.draw();
       for (int id = 0; id < NODES; id++) {
-        StoreNode.found(config, id, scratch.resolve("" + id), Optional.empty());
+        StoreNode.found(config, id, scratch.resolve("" + id), Witness.NONE, Optional.empty());
         nodes.add(
             StoreNode.start(
                 config,
                 ConfigSource.OPERATOR,
-                true,
                 id,
                 scratch.resolve("" + id),
                 clusterSecret,

@@ -109,7 +109,7 @@ public final class NodeSupervisor {
         quarantine.announce();
         announced = true;
       }
-      node.noteMembers();
+      node.noteWitness();
     } catch (IOException _) {
       // The node will meet the same trouble, and the next look tries again.
     }

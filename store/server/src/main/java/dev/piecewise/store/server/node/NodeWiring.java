@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -57,9 +59,12 @@ final class NodeWiring {
   private final ClusterConfig config;
   private final ShardMap map;
   private final int node;
+  private final String witness;
   private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
 
-  NodeWiring(ClusterConfig config, int node) {
+  /** Takes the witness that the node's folder names, which counts until a topology does. */
+  NodeWiring(ClusterConfig config, int node, String witness) {
+    this.witness = witness;
     this.config = config;
     this.map = config.shardMap();
     this.node = node;
@@ -85,13 +90,14 @@ final class NodeWiring {
         typeTable());
   }
 
-  /** The types of the rows in a data folder. */
+  /** The types of the rows in a data folder, and of the witness's records. */
   static List<Class<?>> storedTypes() {
     return Stream.of(
             Replication.STORED_TYPES,
             TableReplica.VALUE_TYPES,
             Participant.STORED,
-            PlacementDirectory.STORED)
+            PlacementDirectory.STORED,
+ List.<Class<?>>of(WitnessRecord.class))
         .flatMap(List::stream)
         .toList();
   }
@@ -108,10 +114,9 @@ final class NodeWiring {
 
   List<MachineBinding> bindings(
       ConfigSource configSource,
-      boolean foundingConfirmed,
       AddressBook.Listener membership,
       LongSupplier place,
-      Supplier<List<Integer>> tables) {
+      Supplier<List<Integer>> tables, Supplier<WitnessStore> witnessStore) {
     PlacementSettings placement = config.tuning().placement();
     var log = ReplicationSettings.standard();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
@@ -158,12 +163,13 @@ final class NodeWiring {
                     }),
         bind(
                 NodeAgent.INTERFACES,
-                _ -> new NodeAgent(hostSetting(foundingConfirmed, tables.get()), placement))
+                _ -> new NodeAgent(hostSetting(tables.get()), placement))
             .storing(StorageKind.SHARED_LOG),
+        bind(List.of(Witness.STORE), _ -> witnessStore.get()),
         bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
         bind(
                 PlacementDirectory.INTERFACES,
-                _ -> new PlacementDirectory(config.foundingChart(), placement))
+                _ -> new PlacementDirectory(config.foundingChart().withFoundingWitness(witness), placement))
             .placedWith("shard"),
         bind(
             AutoSplitter.INTERFACES,
@@ -177,10 +183,10 @@ final class NodeWiring {
     return memory.clientBytes;
   }
 
-  private NodeAgent.Setting hostSetting(boolean foundingConfirmed, List<Integer> tables) {
+  private NodeAgent.Setting hostSetting(List<Integer> tables) {
     return new NodeAgent.Setting(
-        config.chartOf(config.nodes().size()),
-        foundingConfirmed,
+        config.chartOf(config.nodes().size()).withFoundingWitness(witness),
+        true,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
         watchers(),
@@ -212,6 +218,7 @@ final class NodeWiring {
     var machines = new ArrayList<Ref<?>>(coordinators());
     machines.addAll(watchers());
     machines.add(RecoveryPointCheck.NOTARY.at(node));
+    machines.add(Witness.STORE.at(node));
     machines.add(DirectoryProtocol.HOST.at(node));
     return machines;
   }

@@ -1,5 +1,11 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessStore;
+import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
@@ -54,28 +60,32 @@ public final class StoreNode implements AutoCloseable {
   private final Path folder;
   private final NodeWiring nodeWiring;
   private final Node node;
+  private final WitnessAccess witnessAccess;
   private AdminCommands adminCommands;
   private RespServer door;
-  private List<Integer> notedMembers;
+  private String storedWitness;
 
   private StoreNode(
       ClusterConfig config,
       ConfigSource configSource,
-      boolean foundingConfirmed,
       int id,
       Path folder,
       UnaryOperator<NodeSettings> more) {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
-    this.notedMembers = config.ids();
-    this.nodeWiring = new NodeWiring(config, id);
+    this.storedWitness = WitnessLocation.storedIn(folder);
+    this.nodeWiring = new NodeWiring(config, id, storedWitness);
+    // No machine runs before the founding is known.
+    this.witnessAccess =
+        new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
+    Codec codec = NodeWiring.codec();
     NodeSettings settings = more.apply(settings(id));
     this.node =
         Node.open(
             settings,
-            NodeWiring.codec(),
+            codec,
             nodeWiring.bindings(
-                configSource, foundingConfirmed, membership(settings), this::place, this::tables));
+                configSource, membership(settings), this::place, this::tables, () -> witnessStore(codec)));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -88,6 +98,10 @@ public final class StoreNode implements AutoCloseable {
     Address peer = config.node(node.id()).peer();
     String address = peer.host().startsWith("127.") ? peer.host() : peer.toString();
     return node.place() + address.hashCode();
+  }
+
+  private WitnessStore witnessStore(Codec codec) {
+    return new WitnessStore(witnessAccess, codec, () -> 0, node::send);
   }
 
   private List<Integer> tables() {
@@ -126,8 +140,10 @@ public final class StoreNode implements AutoCloseable {
    *
    * <p>Unless the description names the founding, {@link ClusterBootstrap} decides it at the first
    * start.
+   *
+   * @param witness see {@link WitnessLocation}
    */
-  public static void found(ClusterConfig config, int id, Path folder, Optional<BulkLoader> cargo) {
+  public static void found(ClusterConfig config, int id, Path folder, String witness, Optional<BulkLoader> cargo) {
     if (config.node(id).joined()) {
       throw new StartRefused("Node " + id + " joined later, and founds nothing.");
     }
@@ -140,11 +156,11 @@ public final class StoreNode implements AutoCloseable {
         new StoreNode(
             config,
             ConfigSource.OPERATOR,
-            true,
             id,
             folder,
             it -> it.onFailure(failed::completeExceptionally))) {
-      Topology topology = config.foundingChart();
+      WitnessLocation.store(folder, witness);
+      Topology topology = config.foundingChart().withFoundingWitness(witness);
       founder.node.prepare(DirectoryProtocol.HOST.at(id), NodeAgent.foundingRows(topology, id));
       for (ReplicaGroup replicaGroup : topology.groups()) {
         if (replicaGroup.members().contains(id)) {
@@ -168,34 +184,32 @@ public final class StoreNode implements AutoCloseable {
               + fault.getMessage()
               + ". Erase the folder before you try again.",
           failure);
+    } catch (IOException failure) {
+      throw cannotUse(folder, failure);
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
-      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config.tuning()));
+      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config.tuning()), witness);
       try {
         FolderOwnership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
       } catch (IOException failure) {
-        throw new StartRefused(
-            "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+        throw cannotUse(folder, failure);
       }
     }
   }
 
   /** Claims a folder that is new, and refuses one that is another's. */
   static void claim(ClusterConfig config, int id, Path folder) {
-    new StoreNode(config, ConfigSource.OPERATOR, true, id, folder, settings -> settings).close();
+    new StoreNode(config, ConfigSource.OPERATOR, id, folder, settings -> settings).close();
   }
 
   /**
    * Recovers whatever the folder holds, which may be nothing, and serves until it is closed or
    * fails. A {@link NodeSupervisor} knows what to do then.
-   *
-   * @param foundingConfirmed see {@link ClusterBootstrap#isConfirmed}
    */
   public static StoreNode start(
       ClusterConfig config,
       ConfigSource configSource,
-      boolean foundingConfirmed,
       int id,
       Path folder,
       ClusterSecret clusterSecret,
@@ -209,7 +223,6 @@ public final class StoreNode implements AutoCloseable {
         new StoreNode(
             config,
             configSource,
-            foundingConfirmed,
             id,
             folder,
             it ->
@@ -248,6 +261,10 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
+  static StartRefused cannotUse(Path folder, IOException failure) {
+    return new StartRefused("Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+  }
+
   static StartRefused cannotListen(String whom, Address address, IOException failure) {
     return new StartRefused(
         "Cannot listen for %s on %s: %s.".formatted(whom, address, Transport.explain(failure)),
@@ -265,21 +282,19 @@ public final class StoreNode implements AutoCloseable {
     }
   }
 
-  /** Keeps the {@link CachedMembership} up to date. */
-  void noteMembers() throws IOException {
-    Optional<ClusterConfig> known =
+  /** Keeps the folder's {@link WitnessLocation} up to date, should the topology be damaged. */
+  void noteWitness() throws IOException {
+    Optional<String> named =
         node.inspect(
                 DirectoryProtocol.HOST.at(node.id()),
                 NodeAgent.class,
-                nodeAgent -> nodeAgent.status().chart())
-            .thenApply(topology -> Optional.of(topology).filter(it -> !it.equals(Topology.NONE)))
-            .thenApply(chart -> chart.map(config::updatedBy))
+                nodeAgent -> nodeAgent.status().chart().settings().map(ClusterSettings::witness))
             .orTimeout(1, TimeUnit.SECONDS)
             .exceptionally(_ -> Optional.empty())
             .join();
-    if (known.isPresent() && !known.get().ids().equals(notedMembers)) {
-      new CachedMembership(folder).write(known.get());
-      notedMembers = known.get().ids();
+    if (named.isPresent() && !named.get().equals(storedWitness)) {
+      WitnessLocation.store(folder, named.get());
+      storedWitness = named.get();
     }
   }
 
@@ -331,6 +346,8 @@ public final class StoreNode implements AutoCloseable {
                 Table.CLIENT,
                 ReplicaLifecycle.TENANT,
                 ReplicaLifecycle.LANDLORD,
+                Witness.STORE,
+Witness.CLIENT,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(nodeWiring.eventLoops())
@@ -350,8 +367,7 @@ public final class StoreNode implements AutoCloseable {
             folder + " is not empty: erase it first, but only if its cluster has never served.");
       }
     } catch (IOException failure) {
-      throw new StartRefused(
-          "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+      throw cannotUse(folder, failure);
     }
   }
 }

@@ -53,7 +53,6 @@ public record WitnessFolder(Path path, String founding) {
    *     replaced, from that of another cluster
    */
   public void claimForFounding(String founder) throws IOException {
-    DurableFiles.create(path);
     for (Name name : namesIn(path)) {
       var abandoned = new WitnessFile(name, Kind.FOUNDING, Bytes.of(founder));
       if (name.index() == 0 && read(name).equals(abandoned)) {
@@ -82,11 +81,16 @@ public record WitnessFolder(Path path, String founding) {
     }
   }
 
+  /** The name of the latest file, which costs only a listing. */
+  public Name latestName() throws IOException {
+    return ownNames().getLast();
+  }
+
   /** The latest file. If that is damaged, no earlier one stands in for it. */
   public WitnessFile latest() throws IOException {
     for (int listing = 1; ; listing++) {
       try {
-        return read(ownNames().getLast());
+        return read(latestName());
       } catch (NoSuchFileException pruned) {
         if (listing == MOST_LISTINGS) {
           throw pruned;
@@ -98,12 +102,20 @@ public record WitnessFolder(Path path, String founding) {
   /**
    * Adds a record durably, and prunes the files before it.
    *
-   * @return empty if this record is now the latest, and otherwise the file that is
+   * @return empty if this record is now the latest, and otherwise the file that is, which may be another record with the same name
    */
   public Optional<WitnessFile> write(long generation, long index, Bytes record) throws IOException {
     var name = new Name(founding, generation, index);
-    if (!name.isBefore(ownNames().getLast())) {
-      put(new WitnessFile(name, Kind.RECORD, record));
+    var file = new WitnessFile(name, Kind.RECORD, record);
+    Name before = latestName();
+    if (name.equals(before)) {
+      Optional<WitnessFile> rival = decode(name).filter(it -> it.kind() == Kind.RECORD);
+      if (rival.isPresent() && !rival.get().equals(file)) {
+        return rival;
+      }
+    }
+    if (!name.isBefore(before)) {
+      put(file);
     }
     // A writer that was deposed meanwhile prunes its own file here.
     List<Name> names = ownNames();
@@ -138,9 +150,14 @@ public record WitnessFolder(Path path, String founding) {
   }
 
   private WitnessFile read(Name name) throws IOException {
+    return decode(name).orElseThrow(() -> new IOException(fileOf(name) + " is damaged"));
+  }
+
+  private Optional<WitnessFile> decode(Name name) throws IOException {
     Path file = fileOf(name);
-    byte[] bytes = Files.size(file) > MOST_BYTES ? new byte[0] : Files.readAllBytes(file);
-    return WitnessFile.decode(name, bytes).orElseThrow(() -> new IOException(file + " is damaged"));
+    return Files.size(file) > MOST_BYTES
+        ? Optional.empty()
+        : WitnessFile.decode(name, Files.readAllBytes(file));
   }
 
   /** Oldest first, and never empty. A listing may miss both a new file and the one it replaces. */
@@ -178,7 +195,7 @@ public record WitnessFolder(Path path, String founding) {
         .toList();
   }
 
-  private static List<String> filesIn(Path path) throws IOException {
+  static List<String> filesIn(Path path) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files.map(file -> file.getFileName().toString()).toList();
     } catch (UncheckedIOException failure) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.witness;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -14,7 +15,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 
 /**
- * Where a cluster's witness is, as its nodes spell it: a path, or {@link #NONE}. A relative path
+ * Where a cluster's witness is, as its nodes spell it: a path, or {@link Witness#NONE}. A relative path
  * starts at the node's data folder. That is how a local cluster can be moved, and why a copy of its
  * folder has a witness of its own.
  *
@@ -22,8 +23,6 @@ import java.nio.file.Path;
  * file has no checksum, since a wrong path leads to no witness of this cluster.
  */
 public final class WitnessLocation {
-  public static final String NONE = "";
-
   private static final String FILE = "witness-location";
 
   private WitnessLocation() {}
@@ -36,12 +35,12 @@ public final class WitnessLocation {
     }
   }
 
-  /** {@link #NONE} too if the file cannot be read. */
+  /** {@link Witness#NONE} too if the file cannot be read. */
   public static String storedIn(Path data) {
     try {
       return Files.readString(data.resolve(FILE), UTF_8);
     } catch (IOException _) {
-      return NONE;
+      return Witness.NONE;
     }
   }
 

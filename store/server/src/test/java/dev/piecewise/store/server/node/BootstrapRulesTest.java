@@ -28,7 +28,7 @@ class BootstrapRulesTest {
   private static final Bound OTHER = boundTo('b');
 
   private static Prepared prepared(char founding, int node) {
-    return new Prepared(new ClusterIdentity(String.valueOf(founding).repeat(15) + node, 60));
+    return new Prepared(new ClusterIdentity(String.valueOf(founding).repeat(15) + node, 60), "/w");
   }
 
   private static Bound boundTo(char founding) {
@@ -74,7 +74,7 @@ class BootstrapRulesTest {
     }
     for (int node : NODES) {
       for (int heard = 0; heard <= EVERYONE; heard++) {
-        if (decide(node, folders, heard) instanceof Accept(Bound bound)) {
+        if (decide(node, folders, heard) instanceof Accept(Bound bound, _)) {
           assertRightful(folders, node, bound);
           var next = new ArrayList<>(folders);
           next.set(node, bound);
@@ -142,8 +142,17 @@ class BootstrapRulesTest {
   }
 
   @Test
+  void foundersWithDifferentWitnessesFoundNothing() {
+    var without = new Prepared(prepared('c', 3).proposal(), "");
+    List<ClusterBinding> folders =
+        List.of(prepared('c', 0), prepared('c', 1), prepared('c', 2), without);
+
+    assertThat(((Undecided) decide(0, folders, EVERYONE)).reason()).contains("[/w, /w, /w, none]");
+  }
+
+  @Test
   void foundersWithDifferentRetentionTimesFoundNothing() {
-    var longer = new Prepared(new ClusterIdentity("f".repeat(16), 61));
+    var longer = new Prepared(new ClusterIdentity("f".repeat(16), 61), "/w");
     List<ClusterBinding> folders =
         List.of(prepared('c', 0), prepared('c', 1), prepared('c', 2), longer);
 

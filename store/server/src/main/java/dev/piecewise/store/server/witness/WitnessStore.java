@@ -1,0 +1,116 @@
+package dev.piecewise.store.server.witness;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** An adapter that serves a node's {@link Witness#STORE} from {@link WitnessFolder}s. */
+public final class WitnessStore implements Machine<Witness.Request> {
+  private final WitnessAccess access;
+  private final Codec codec;
+  private final LongSupplier nodeGeneration;
+  private final BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender;
+
+  /**
+   * Makes a store.
+   *
+   * @param nodeGeneration a witness of any other generation is neither believed nor changed
+   * @param sender called on a witness's thread
+   */
+  public WitnessStore(
+      WitnessAccess access,
+      Codec codec,
+      LongSupplier nodeGeneration,
+      BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender) {
+    this.access = access;
+    this.codec = codec;
+    this.nodeGeneration = nodeGeneration;
+    this.sender = sender;
+  }
+
+  @Override
+  public void receive(Witness.Request request, Context context) {
+    var _ = answer(request).thenAccept(reply -> sender.accept(request.client(), reply));
+  }
+
+  CompletableFuture<Witness.Reply> answer(Witness.Request request) {
+    return access
+        .submit(request.location(), folder -> answer(request, folder))
+        .exceptionally(
+            failure -> new Witness.Failed(request.location(), WitnessAccess.explain(failure)));
+  }
+
+  private Witness.Reply answer(Witness.Request request, WitnessFolder folder) throws IOException {
+    long generation = nodeGeneration.getAsLong();
+    requireGeneration(generation, folder.latestName(), folder);
+    var starts = new WitnessStarts(folder);
+    return switch (request) {
+      case Witness.Read(String location, var client) -> {
+        List<DiskMark> own =
+            starts.list().stream().filter(mark -> mark.node() == client.node()).toList();
+        yield new Witness.Contents(location, recordIn(folder.latest(), generation, folder), own);
+      }
+      case Witness.RecordStart(String location, DiskMark mark, _) -> {
+        starts.add(mark);
+        yield new Witness.StartRecorded(location, mark);
+      }
+      case Witness.Write(String location, WitnessRecord record, _) -> {
+        Optional<WitnessFile> later =
+            folder.write(generation, record.position(), Bytes.wrap(codec.encode(record)));
+        yield later.isPresent()
+            ? new Witness.Superseded(
+                location, recordIn(later.get(), generation, folder).orElseThrow())
+            : new Witness.Written(location, prune(starts, record));
+      }
+    };
+  }
+
+  private Optional<WitnessRecord> recordIn(WitnessFile file, long generation, WitnessFolder folder)
+      throws IOException {
+    requireGeneration(generation, file.name(), folder);
+    return switch (file.kind()) {
+      case FOUNDING -> Optional.empty();
+      case RESERVED ->
+          throw new IOException("the directory has not yet written to " + folder.path());
+      case RECORD -> Optional.of((WitnessRecord) codec.decode(file.payload().unwrap()));
+    };
+  }
+
+  private static void requireGeneration(long own, WitnessFile.Name latest, WitnessFolder folder)
+      throws IOException {
+    if (latest.generation() != own) {
+      throw new IOException(folder.path() + " is of another generation than this node");
+    }
+  }
+
+  /** Deletes the starts that a durable record has replaced, and returns the others. */
+  private static List<DiskMark> prune(WitnessStarts starts, WitnessRecord record)
+      throws IOException {
+    Map<Integer, DiskMark> logged =
+        record.marks().stream().collect(Collectors.toMap(DiskMark::node, mark -> mark));
+    var kept = new ArrayList<DiskMark>();
+    for (DiskMark start : starts.list()) {
+      DiskMark mark = logged.get(start.node());
+      if (mark != null && (start.serial() < mark.serial() || start.start() == mark.start())) {
+        starts.delete(start);
+      } else {
+        kept.add(start);
+      }
+    }
+    return kept;
+  }
+}
