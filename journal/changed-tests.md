@@ -613,3 +613,10 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 |---|---|
 | `SchemaTest` pins rows and messages apart | Stricter for rows: it also refuses an appended component that would read as null, and a type that leaves a sealed interface. A message may change only with the peer protocol's version |
 | A sample of `CodecTest` has empty containers where it had null ones, and a count of facts is 4 where it was 3 | Null containers now read as empty, which a new test asserts. The fourth fact is new |
+
+# For stored traces
+
+| Change | Why it is as strict |
+|---|---|
+| `staysFixed` matches steps by the fields that both sides have | The planted bug must still break the trace's promise, and the sound code nothing |
+| `OldBugsTest` runs `replay --update` on a copy of each trace | It now also demands that the result replays exactly. `staysFixed` demands of the same 36 bugs that the stored file catches them with no update |
