@@ -1,12 +1,12 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.witness.WitnessLocation;
-import dev.piecewise.store.server.witness.WitnessTaken;
-import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.StoreNode;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessTaken;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -146,7 +146,9 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
       IntStream.range(0, config.nodes().size())
           .parallel()
           .forEach(
-              node -> StoreNode.found(config, node, data(node), WITNESS, Optional.ofNullable(bulkLoader)));
+              node ->
+                  StoreNode.found(
+                      config, node, data(node), WITNESS, Optional.ofNullable(bulkLoader)));
     }
     Folders.rename(intent, configFile());
   }

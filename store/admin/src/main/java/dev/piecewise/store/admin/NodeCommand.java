@@ -1,11 +1,9 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.disk.DurableFiles;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.witness.WitnessTaken;
-import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterBootstrap;
@@ -15,6 +13,8 @@ import dev.piecewise.store.server.node.ConfigSource;
 import dev.piecewise.store.server.node.KeySource;
 import dev.piecewise.store.server.node.NodeSupervisor;
 import dev.piecewise.store.server.node.StoreNode;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessTaken;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -36,9 +36,9 @@ import picocli.CommandLine.Spec;
     description = {
       "Runs one node in the foreground, for real machines.",
       "Every node gets the same description of the cluster, from a file or from flags, and the same"
-          + " secret. To make a new cluster, first run this once with --found and --witness for each node, and"
-          + " then start them all. A node that starts on an empty folder never founds anything: it"
-          + " waits to copy its shards from the others.",
+          + " secret. To make a new cluster, first run this once with --found and --witness for"
+          + " each node, and then start them all. A node that starts on an empty folder never"
+          + " founds anything: it waits to copy its shards from the others.",
       "A new node enters a running cluster with --join, and is started the same way ever after."
     })
 public final class NodeCommand implements Callable<Integer> {
@@ -157,7 +157,8 @@ public final class NodeCommand implements Callable<Integer> {
     }
     if (!found && witness != null) {
       throw new Exit(
-          Exit.BAD_INPUT, "--witness goes with --found: to name another later, run witness FOLDER.");
+          Exit.BAD_INPUT,
+          "--witness goes with --found: to name another later, run witness FOLDER.");
     }
     if (found && config.founding() != null) {
       throw new Exit(
@@ -193,13 +194,7 @@ public final class NodeCommand implements Callable<Integer> {
     NodeSupervisor.keep(
         data,
         onFailure ->
-            StoreNode.start(
-                founded.get(),
-                configSource,
-                id,
-                data,
-                clusterSecret,
-                onFailure));
+            StoreNode.start(founded.get(), configSource, id, data, clusterSecret, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();
@@ -208,7 +203,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   /** Returns its location. */
   private String prepareWitness() {
-    String given = witness == null ? System.getenv().getOrDefault("PIECEWISE_WITNESS", "") : witness;
+    String given =
+        witness == null ? System.getenv().getOrDefault("PIECEWISE_WITNESS", "") : witness;
     if (given.isEmpty()) {
       throw new Exit(
           Exit.BAD_INPUT,

@@ -20,7 +20,9 @@ final class WitnessArgument {
       if (folder.startsWith(data.toAbsolutePath().normalize())) {
         throw new Exit(
             Exit.BAD_INPUT,
-            "the witness cannot be in the data folder " + data + ", since it would go back with it.");
+            "the witness cannot be in the data folder "
+                + data
+                + ", since it would go back with it.");
       }
     }
     return Optional.of(folder);

@@ -79,7 +79,7 @@ final class ForeignFolder {
                   List.of(
                       "node",
                       "--found",
-"--witness=" + folder.resolve("witness"),
+                      "--witness=" + folder.resolve("witness"),
                       "--config=" + file,
                       "--id=" + node,
                       "--data=" + data(node)));

@@ -25,7 +25,8 @@ class FailedFoundingTest {
     assumeTrue(shim.isPresent(), "needs a C compiler");
     shim.get().begin(trouble, "*/log/*.log", 0);
     var command = new ArrayList<>(new InProcessSubcommands().launcher());
-    command.addAll(List.of("node", "--found", "--witness=none", "--id=0", "--data=" + dir.resolve("node")));
+    command.addAll(
+        List.of("node", "--found", "--witness=none", "--id=0", "--data=" + dir.resolve("node")));
     command.addAll(List.of("--cluster=books", "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"));
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(shim.get().environment());

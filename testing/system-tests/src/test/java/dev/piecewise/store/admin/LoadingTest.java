@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.contracts.placement.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.CommandFiles;
@@ -136,7 +136,16 @@ class LoadingTest {
 
   private Verb found(String name, String... flags) {
     Object[] cluster = {"--cluster", name, "--shards", 2, "--member", "127.0.0.1:1,127.0.0.1:2"};
-    return Verb.run("node", "--found", "--witness=none", "--id", 0, "--data", dir.resolve("node"), cluster, flags);
+    return Verb.run(
+        "node",
+        "--found",
+        "--witness=none",
+        "--id",
+        0,
+        "--data",
+        dir.resolve("node"),
+        cluster,
+        flags);
   }
 
   private String file(String name, String text) throws IOException {

@@ -108,7 +108,8 @@ class SecretTest {
     String name = BulkLoader.nameFor("c", new CommandFiles(List.of(keys)));
     Object[] cluster = {"--cluster", name, "--shards=1", "--member=127.0.0.1:1,127.0.0.1:2"};
 
-    Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--witness=none", "--load", keys).succeeds();
+    Verb.run("node", cluster, "--id=0", "--data", data, "--found", "--witness=none", "--load", keys)
+        .succeeds();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
         .isEqualTo("rwx------");
   }

@@ -122,13 +122,15 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
       return new Undecided(
           ("the founders %s were prepared with the witnesses %s. Erase their folders, and run"
                   + " --found with the same witness on each")
-              .formatted(founders, witnesses.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
+              .formatted(
+                  founders, witnesses.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
     }
     if (self != founders.getFirst()) {
       return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");
     }
     return new Accept(
-        new Bound(own.proposal().redrawn(), proposals.stream().map(ClusterIdentity::id).toList()), true);
+        new Bound(own.proposal().redrawn(), proposals.stream().map(ClusterIdentity::id).toList()),
+        true);
   }
 
   private Decision confirm(Bound own, Map<Integer, ClusterBinding> answers) {

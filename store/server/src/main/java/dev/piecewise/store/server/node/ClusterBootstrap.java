@@ -1,11 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import java.util.concurrent.TimeUnit;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.server.witness.WitnessTaken;
-import dev.piecewise.store.server.witness.WitnessLocation;
-import dev.piecewise.store.server.witness.WitnessFolder;
-import dev.piecewise.store.server.witness.WitnessAccess;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -18,6 +12,7 @@ import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterIdQuery;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.BootstrapRules.Accept;
 import dev.piecewise.store.server.node.BootstrapRules.Decision;
 import dev.piecewise.store.server.node.BootstrapRules.Refuse;
@@ -25,6 +20,10 @@ import dev.piecewise.store.server.node.BootstrapRules.Undecided;
 import dev.piecewise.store.server.node.ClusterBinding.Bound;
 import dev.piecewise.store.server.node.ClusterBinding.Prepared;
 import dev.piecewise.store.server.node.ClusterBinding.Unbound;
+import dev.piecewise.store.server.witness.WitnessAccess;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessTaken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,7 +198,8 @@ public final class ClusterBootstrap {
       return accept;
     }
     var witness =
-        new WitnessFolder(WitnessLocation.resolve(folder, own.witness()), accept.bound().founding().id());
+        new WitnessFolder(
+            WitnessLocation.resolve(folder, own.witness()), accept.bound().founding().id());
     try {
       if (accept.isNew()) {
         witness.claimForFounding(own.proposal().id());
@@ -207,7 +208,8 @@ public final class ClusterBootstrap {
       return accept;
     } catch (WitnessTaken taken) {
       throw new StartRefused(
-          "This node founds nothing, since %s. %s".formatted(taken.getMessage(), WitnessTaken.ADVICE),
+          "This node founds nothing, since %s. %s"
+              .formatted(taken.getMessage(), WitnessTaken.ADVICE),
           taken);
     } catch (IOException failure) {
       return new Undecided(
@@ -232,7 +234,10 @@ public final class ClusterBootstrap {
       return new ClusterIdQuery.Responder(
           clusterSecret,
           peer.resolve(),
-          new ClusterIdQuery.Answer(id, config.layout() + own.suffix(), own instanceof Prepared founder ? founder.witness() : ""));
+          new ClusterIdQuery.Answer(
+              id,
+              config.layout() + own.suffix(),
+              own instanceof Prepared founder ? founder.witness() : ""));
     } catch (IOException failure) {
       throw StoreNode.cannotListen("peers", peer, failure);
     }

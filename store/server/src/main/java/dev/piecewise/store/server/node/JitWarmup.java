@@ -1,11 +1,11 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.placement.Witness;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.placement.Witness;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;

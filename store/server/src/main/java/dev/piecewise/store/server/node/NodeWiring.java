@@ -1,7 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.placement.WitnessRecord;
-import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -13,6 +11,7 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -31,6 +30,7 @@ import dev.piecewise.store.placement.ReplicaSupervisor;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.ReplicationSettings;
+import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
 import dev.piecewise.store.table.TableSettings;
 import java.io.IOException;
@@ -97,7 +97,7 @@ final class NodeWiring {
             TableReplica.VALUE_TYPES,
             Participant.STORED,
             PlacementDirectory.STORED,
- List.<Class<?>>of(WitnessRecord.class))
+            List.<Class<?>>of(WitnessRecord.class))
         .flatMap(List::stream)
         .toList();
   }
@@ -116,7 +116,8 @@ final class NodeWiring {
       ConfigSource configSource,
       AddressBook.Listener membership,
       LongSupplier place,
-      Supplier<List<Integer>> tables, Supplier<WitnessStore> witnessStore) {
+      Supplier<List<Integer>> tables,
+      Supplier<WitnessStore> witnessStore) {
     PlacementSettings placement = config.tuning().placement();
     var log = ReplicationSettings.standard();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
@@ -161,15 +162,15 @@ final class NodeWiring {
                       case Shard.VotedWithPosition(var voted, _) -> voted.vote().resultBytes();
                       default -> 0;
                     }),
-        bind(
-                NodeAgent.INTERFACES,
-                _ -> new NodeAgent(hostSetting(tables.get()), placement))
+        bind(NodeAgent.INTERFACES, _ -> new NodeAgent(hostSetting(tables.get()), placement))
             .storing(StorageKind.SHARED_LOG),
         bind(List.of(Witness.STORE), _ -> witnessStore.get()),
         bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
         bind(
                 PlacementDirectory.INTERFACES,
-                _ -> new PlacementDirectory(config.foundingChart().withFoundingWitness(witness), placement))
+                _ ->
+                    new PlacementDirectory(
+                        config.foundingChart().withFoundingWitness(witness), placement))
             .placedWith("shard"),
         bind(
             AutoSplitter.INTERFACES,

@@ -1,24 +1,21 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.runtime.codec.Codec;
-import dev.piecewise.store.contracts.placement.ClusterSettings;
-import dev.piecewise.store.server.witness.WitnessLocation;
-import dev.piecewise.store.server.witness.WitnessStore;
-import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
+import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.ParticipantSettings;
@@ -27,6 +24,9 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.frontend.RespServer;
 import dev.piecewise.store.server.frontend.RespServerSettings;
+import dev.piecewise.store.server.witness.WitnessAccess;
+import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -85,7 +85,11 @@ public final class StoreNode implements AutoCloseable {
             settings,
             codec,
             nodeWiring.bindings(
-                configSource, membership(settings), this::place, this::tables, () -> witnessStore(codec)));
+                configSource,
+                membership(settings),
+                this::place,
+                this::tables,
+                () -> witnessStore(codec)));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
   }
@@ -143,7 +147,8 @@ public final class StoreNode implements AutoCloseable {
    *
    * @param witness see {@link WitnessLocation}
    */
-  public static void found(ClusterConfig config, int id, Path folder, String witness, Optional<BulkLoader> cargo) {
+  public static void found(
+      ClusterConfig config, int id, Path folder, String witness, Optional<BulkLoader> cargo) {
     if (config.node(id).joined()) {
       throw new StartRefused("Node " + id + " joined later, and founds nothing.");
     }
@@ -262,7 +267,8 @@ public final class StoreNode implements AutoCloseable {
   }
 
   static StartRefused cannotUse(Path folder, IOException failure) {
-    return new StartRefused("Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
+    return new StartRefused(
+        "Cannot use " + folder + ": " + DurableFiles.explain(failure) + ".", failure);
   }
 
   static StartRefused cannotListen(String whom, Address address, IOException failure) {
@@ -347,7 +353,7 @@ public final class StoreNode implements AutoCloseable {
                 ReplicaLifecycle.TENANT,
                 ReplicaLifecycle.LANDLORD,
                 Witness.STORE,
-Witness.CLIENT,
+                Witness.CLIENT,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(nodeWiring.eventLoops())

@@ -102,7 +102,8 @@ public record WitnessFolder(Path path, String founding) {
   /**
    * Adds a record durably, and prunes the files before it.
    *
-   * @return empty if this record is now the latest, and otherwise the file that is, which may be another record with the same name
+   * @return empty if this record is now the latest, and otherwise the file that is, which may be
+   *     another record with the same name
    */
   public Optional<WitnessFile> write(long generation, long index, Bytes record) throws IOException {
     var name = new Name(founding, generation, index);

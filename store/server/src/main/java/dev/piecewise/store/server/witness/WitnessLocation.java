@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.witness;
 
-import dev.piecewise.store.contracts.placement.Witness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -9,15 +8,16 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.contracts.placement.Witness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 
 /**
- * Where a cluster's witness is, as its nodes spell it: a path, or {@link Witness#NONE}. A relative path
- * starts at the node's data folder. That is how a local cluster can be moved, and why a copy of its
- * folder has a witness of its own.
+ * Where a cluster's witness is, as its nodes spell it: a path, or {@link Witness#NONE}. A relative
+ * path starts at the node's data folder. That is how a local cluster can be moved, and why a copy
+ * of its folder has a witness of its own.
  *
  * <p>A data folder keeps the location in a file, which can be read before any machine runs. The
  * file has no checksum, since a wrong path leads to no witness of this cluster.
