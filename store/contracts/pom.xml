@@ -20,9 +20,11 @@
       <artifactId>piecewise-machine</artifactId>
     </dependency>
     <!-- For the checks package only. -->
+    <!-- Optional in every component: only its models and checks need it, and no node does. -->
     <dependency>
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-checker</artifactId>
+      <optional>true</optional>
     </dependency>
   </dependencies>
 </project>

@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-server</artifactId>
     </dependency>
     <dependency>

@@ -43,5 +43,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-checker</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,10 @@
       <groupId>dev.piecewise</groupId>
       <artifactId>piecewise-contracts</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.piecewise</groupId>
+      <artifactId>piecewise-checker</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

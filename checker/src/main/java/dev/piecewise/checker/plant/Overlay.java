@@ -51,7 +51,7 @@ public record Overlay(Path folder) {
 
   /**
    * A process like this one, but with the overlay first on its class path. Any process that it
-   * starts with its own class path, such as a node of a local cluster, has the overlay too.
+   * starts with its own class path has the overlay too.
    */
   public ProcessBuilder java(Class<?> main, List<String> arguments) {
     var command = new ArrayList<String>();

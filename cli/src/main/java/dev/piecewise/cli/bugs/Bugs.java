@@ -4,6 +4,8 @@ import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.NodeMain;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,8 +74,14 @@ public final class Bugs {
     return Overlay.compile(patch, root(), folder);
   }
 
-  /** A process that runs a verb with a bug planted. */
+  /** A process that runs a verb with a bug planted, also in the nodes that it starts. */
   public static ProcessBuilder verb(Overlay planted, List<String> arguments) {
-    return planted.java(Piecewise.class, arguments);
+    ProcessBuilder process = planted.java(Piecewise.class, arguments);
+    process
+        .environment()
+        .computeIfPresent(
+            NodeMain.CLASS_PATH_VARIABLE,
+            (_, path) -> planted.folder() + File.pathSeparator + path);
+    return process;
   }
 }

@@ -17,6 +17,7 @@ import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.search.CheckRunner;
 import dev.piecewise.checker.search.TimeSlicedRunner;
 import dev.piecewise.cli.view.PlanPage;
+import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.Exit;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,7 @@ import picocli.CommandLine.Parameters;
 
 /** Runs the proof plan, or some checks. */
 @Command(name = "check", description = "Runs the proof plan, or the named checks.")
-public final class CheckCommand implements Callable<Integer> {
+public final class CheckCommand implements Callable<Integer>, CommandLines.WithErrorFields {
   private static final Duration USUAL_SLACK_TIME = Duration.ofSeconds(60);
 
   /** Verifying them takes seconds. */
@@ -140,6 +142,12 @@ public final class CheckCommand implements Callable<Integer> {
   private volatile boolean calledOff;
   private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
+
+  /** Scripts go straight to this list. */
+  @Override
+  public Map<String, Object> errorFields() {
+    return Map.of("checks", List.of());
+  }
 
   @Override
   public Integer call() throws IOException {

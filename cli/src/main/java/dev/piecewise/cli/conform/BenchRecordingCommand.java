@@ -1,8 +1,8 @@
 package dev.piecewise.cli.conform;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.piecewise.cli.Durations;
 import dev.piecewise.cli.bench.BenchCommand;
+import dev.piecewise.store.admin.Durations;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.LocalCluster;
 import dev.piecewise.store.admin.ScratchCluster;

@@ -2,8 +2,8 @@ package dev.piecewise.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.piecewise.cli.Durations;
 import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.admin.Durations;
 import dev.piecewise.store.admin.Exit;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.piecewise.mutants;
 
-import dev.piecewise.cli.Durations;
+import dev.piecewise.store.admin.Durations;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.Folders;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.audit.ledger.Accounts;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.client.LedgerAccounts;
 import dev.piecewise.store.server.node.KeySource;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
@@ -11,8 +11,9 @@ public record LedgerKeys(long accounts) implements KeySource {
   private static final int PART_ACCOUNTS = 1 << 20;
 
   public LedgerKeys {
-    if (accounts < 1 || accounts > Accounts.MOST) {
-      throw new IllegalArgumentException("a ledger has from 1 to " + Accounts.MOST + " accounts");
+    if (accounts < 1 || accounts > LedgerAccounts.MOST) {
+      throw new IllegalArgumentException(
+          "a ledger has from 1 to " + LedgerAccounts.MOST + " accounts");
     }
   }
 
@@ -32,8 +33,8 @@ public record LedgerKeys(long accounts) implements KeySource {
     long first = (long) part * PART_ACCOUNTS;
     for (long account = first; account < Math.min(accounts, first + PART_ACCOUNTS); account++) {
       taker.accept(
-          Bytes.wrap(Accounts.key(account)),
-          Bytes.of(Long.toString(Accounts.foundingBalance(account))));
+          Bytes.wrap(LedgerAccounts.key(account)),
+          Bytes.of(Long.toString(LedgerAccounts.foundingBalance(account))));
     }
   }
 }

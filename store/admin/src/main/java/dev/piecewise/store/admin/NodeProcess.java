@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 
 /** The operating system's side of one node in a local cluster. */
 record NodeProcess(ClusterFolder folder, int id) {
-  private static final String MAIN_CLASS = "dev.piecewise.cli.Piecewise";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   /** The process, if it runs. Ids are reused, so it must also be working on this node's folder. */
@@ -59,7 +58,9 @@ record NodeProcess(ClusterFolder folder, int id) {
 
   private static boolean isNodeUsing(ProcessHandle process, Path... paths) {
     List<String> arguments = argumentsOf(process);
-    return arguments.containsAll(List.of(MAIN_CLASS, "node"))
+    return arguments.contains("node")
+        // An earlier release, which `down` must stop before an upgrade, has another main class.
+        && arguments.stream().anyMatch(argument -> argument.startsWith("dev.piecewise."))
         && Stream.of(paths).map(Path::toString).anyMatch(arguments::contains);
   }
 
@@ -98,7 +99,7 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.add("-XX:ActiveProcessorCount=" + processors);
     command.addAll(heap.options());
     command.addAll(givenOptions());
-    command.addAll(List.of(MAIN_CLASS, "node", "--id", Integer.toString(id)));
+    command.addAll(List.of(NodeMain.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));
     command.addAll(List.of("--config", folder.configFile().toString()));
     command.addAll(List.of("--secret-file", folder.secretFile().path().toString()));
@@ -137,8 +138,12 @@ record NodeProcess(ClusterFolder folder, int id) {
     return given.isEmpty() ? List.of() : List.of(given.split("\\s+"));
   }
 
+  /** Without the launcher, as in an IDE, a node gets this process's class path. */
   private static String classPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+    String path =
+        System.getenv()
+            .getOrDefault(NodeMain.CLASS_PATH_VARIABLE, System.getProperty("java.class.path"));
+    return Arrays.stream(path.split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.audit.ledger;
 
 import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.client.LedgerAccounts;
 import dev.piecewise.store.client.Reply;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,7 +101,7 @@ public final class Ledger {
    * holds every touched account to that.
    */
   public void adoptFoundingBalances() throws IOException, InterruptedException {
-    Arrays.parallelSetAll(opening, Accounts::foundingBalance);
+    Arrays.parallelSetAll(opening, LedgerAccounts::foundingBalance);
     var sample = new BitSet();
     sample.set(opening.length - 1);
     arrivals.split().ints(SAMPLE, 0, opening.length).forEach(sample::set);

@@ -1,6 +1,7 @@
 package dev.piecewise.audit.ledger;
 
 import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.client.LedgerAccounts;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -48,7 +49,7 @@ final class TransferGenerator {
   }
 
   static String key(int account) {
-    return new String(Accounts.key(account), StandardCharsets.US_ASCII);
+    return new String(LedgerAccounts.key(account), StandardCharsets.US_ASCII);
   }
 
   String run() {
@@ -60,7 +61,7 @@ final class TransferGenerator {
   }
 
   long openingBalance(int account) {
-    return Accounts.openingBalance(balanceSeed, account);
+    return LedgerAccounts.openingBalance(balanceSeed, account);
   }
 
   String id(long number) {

@@ -1,4 +1,4 @@
-package dev.piecewise.cli;
+package dev.piecewise.store.admin;
 
 import java.io.PrintWriter;
 

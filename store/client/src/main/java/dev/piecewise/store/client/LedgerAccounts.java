@@ -1,18 +1,20 @@
-package dev.piecewise.audit.ledger;
+package dev.piecewise.store.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.SplittableRandom;
 
-/** The ledger's accounts, by number, for whoever stores them without the wire. */
-public final class Accounts {
+/**
+ * The sample ledger's accounts, by number. A node can be founded with them, and clients use them.
+ */
+public final class LedgerAccounts {
   /** As many as a key has digits for. */
   public static final long MOST = 100_000_000_000L;
 
   private static final int MOST_OPENING_BALANCE = 2_000;
   private static final byte[] FIRST_KEY = "acct:00000000000".getBytes(US_ASCII);
 
-  private Accounts() {}
+  private LedgerAccounts() {}
 
   /** Sixteen bytes, as a journal key is. */
   public static byte[] key(long account) {
@@ -29,7 +31,7 @@ public final class Accounts {
     return openingBalance(0, account);
   }
 
-  static long openingBalance(long seed, long account) {
+  public static long openingBalance(long seed, long account) {
     return new SplittableRandom(seed + account).nextInt(MOST_OPENING_BALANCE + 1);
   }
 }

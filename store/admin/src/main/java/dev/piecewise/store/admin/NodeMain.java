@@ -1,0 +1,22 @@
+package dev.piecewise.store.admin;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Runs {@code piecewise node} from a class path that holds only the product. */
+@Command(
+    name = "piecewise",
+    mixinStandardHelpOptions = true,
+    version = CommandLines.VERSION,
+    scope = ScopeType.INHERIT,
+    subcommands = NodeCommand.class)
+public final class NodeMain {
+  /** The environment variable in which the launcher names that class path. */
+  public static final String CLASS_PATH_VARIABLE = "PIECEWISE_NODE_CLASSPATH";
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(CommandLines.of(new NodeMain()).execute(arguments));
+  }
+}
