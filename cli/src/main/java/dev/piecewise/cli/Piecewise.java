@@ -1,5 +1,7 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.store.admin.ResumeCommand;
+import dev.piecewise.store.admin.WitnessCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
@@ -56,6 +58,8 @@ import picocli.CommandLine.ScopeType;
       MoveCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      WitnessCommand.class,
+      ResumeCommand.class,
       RecoverCommand.class,
       AddCommand.class,
       BenchCommand.class,

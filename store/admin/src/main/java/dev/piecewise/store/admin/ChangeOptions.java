@@ -35,6 +35,10 @@ final class ChangeOptions {
   @Option(names = "--json", description = "Prints the outcome as one JSON document.")
   private boolean json;
 
+  TargetOptions target() {
+    return target;
+  }
+
   Optional<LocalCluster> local() {
     return target.local();
   }

@@ -55,6 +55,12 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
     return data(0).resolve(WITNESS).normalize();
   }
 
+  /** How the nodes are to spell a witness. One within this folder moves with it. */
+  String locationOf(Path witness) {
+    Path real = realPath(witness);
+    return (real.startsWith(path) ? data(0).relativize(real) : witness).toString();
+  }
+
   public Path log(int node) {
     return path.resolve("node-" + node + ".log");
   }

@@ -197,6 +197,7 @@ public record ClusterSnapshot(
         ofDirectory.health() == Health.UNAVAILABLE
             ? ofDirectory.diagnosis().withUnconfirmedTopology()
             : ofDirectory.diagnosis(),
+        WitnessStatus.of(reports.values()),
         inDoubt,
         orphaned);
   }
@@ -209,7 +210,7 @@ public record ClusterSnapshot(
     if (report == null) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
       return new Status.Node(
-          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false);
+          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false, false, false);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -221,7 +222,9 @@ public record ClusterSnapshot(
         report.diskHung() ? Life.DOWN : life,
         report.coordinated(),
         drained,
-        report.diskHung());
+        report.diskHung(),
+        report.hasOldDisk(),
+ report.disk().isStranded());
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
@@ -316,23 +319,9 @@ public record ClusterSnapshot(
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
-      Optional<NodeReport> estranged =
-          members.stream()
-              .filter(reports::containsKey)
-              .map(reports::get)
-              .filter(it -> !it.strangers().isEmpty())
-              .findFirst();
-      if (estranged.isPresent()) {
-        return new Verdict(
-            Health.UNAVAILABLE,
-            diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
-      }
       boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
       List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
-      List<Integer> awaited =
-          Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
-      boolean needsAll = !guests.isEmpty() || (allRun && counting == 0 && voters == 1);
-      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
+      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(guests));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -350,19 +339,6 @@ public record ClusterSnapshot(
 
   private boolean isSilent(int node) {
     return !reports.containsKey(node) && !unreached.contains(node);
-  }
-
-  /** The silent nodes whose topology any of these has yet to hear. */
-  private List<Integer> awaitedBy(List<Integer> nodes) {
-    return nodes.stream()
-        .filter(reports::containsKey)
-        .flatMap(node -> reports.get(node).awaited().stream())
-        // A node without a topology goes by its description, which may list removed nodes.
-        .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
-        .filter(this::isSilent)
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   private ReplicaCondition conditionOn(

@@ -12,6 +12,8 @@ import static dev.piecewise.store.admin.ReplicaCondition.REMOVED;
 import static dev.piecewise.store.admin.ReplicaCondition.RESTARTED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNCORROBORATED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNREACHED;
+import static dev.piecewise.store.admin.ReplicaCondition.WAITING;
+import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static dev.piecewise.store.admin.ReplicaCondition.WELL;
 
 import dev.piecewise.store.server.node.TopologyReport;
@@ -38,16 +40,6 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
         causes.isEmpty() ? "Its replicas all run, but have elected no leader." : describe(causes);
     int voters = members.size() - among(causes, REMOVED).size();
     return new Diagnosis(causes, reason, cureForOutage(causes, voters));
-  }
-
-  /** The same causes, where a restarted node has found that others have another history. */
-  Diagnosis ofRivals(int node, List<Integer> strangers) {
-    return new Diagnosis(
-        causes,
-        "The folder of node %d has another history than that of %s, as after a restore."
-            .formatted(node, name(strangers)),
-        "If that lasts, move away the folders of the history that you give up, and start their"
-            + " nodes on empty ones.");
   }
 
   /** The same causes, where no node that answers has a topology. */
@@ -95,13 +87,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return new Diagnosis(causes, String.join(" ", reasons), String.join(" ", cures));
   }
 
-  /**
-   * With the silent nodes that keep its restarted members from ruling out a move.
-   *
-   * @param borne how many of those it can do without
-   */
-  Diagnosis awaiting(List<Integer> silent, int borne) {
-    if (silent.size() <= borne || causes.containsKey(UNREACHED)) {
+  /** With the silent newcomers of a move, which its restarted members cannot do without. */
+  Diagnosis awaiting(List<Integer> silent) {
+    if (silent.isEmpty() || causes.containsKey(UNREACHED) || causes.containsKey(WAITING)) {
       return this;
     }
     boolean one = silent.size() == 1;
@@ -111,6 +99,11 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
             .formatted(reason, name(silent), one ? "is" : "are"),
         "Start %s, or if %s lost for good, run `recover --lost %s --accept-data-loss`."
             .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
+  }
+
+  /** Whether most of so many members are on disks that time alone will not make count. */
+  boolean needsOperator(int members) {
+    return 2 * among(causes, OLD_DISK, WAITING).size() > members;
   }
 
   /** While the directory is out, the nodes that answer may all have an old topology, or none. */
@@ -148,8 +141,15 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG).size() > voters;
-    if (logsLost && causes.containsKey(COPIED_LOG)) {
+    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG, OLD_DISK).size() > voters;
+    if (causes.containsKey(WAITING) && !logsLost) {
+      return "Start every node, and bring the witness back if the cluster has one. Or, if no disk"
+          + " has gone back to a snapshot, run `resume`.";
+    } else if (logsLost && causes.containsKey(OLD_DISK)) {
+      return ("Start %s on the latest disk again. If that is gone, start every other node and run"
+              + " `recover --accept-data-loss`, which names the slots that have lost writes.")
+          .formatted(name(causes.get(OLD_DISK)));
+    } else if (logsLost && causes.containsKey(COPIED_LOG)) {
       return ("A copy may be out of date, and its original may still run. Start %s on the original"
               + " folder and address. Or make sure that no original ever runs again, start"
               + " every other node, and run `recover --accept-data-loss`.")
@@ -175,7 +175,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           + " --accept-data-loss`.";
     } else if (steps.isEmpty()
         && causes.containsKey(RESTARTED)
-        && !among(causes, NO_LOG, COPIED_LOG).isEmpty()) {
+        && !among(causes, NO_LOG, COPIED_LOG, OLD_DISK).isEmpty()) {
       return "Wait for an election. If none succeeds, check the network between its nodes, and that"
           + " no node runs on a folder that another has since replaced.";
     } else if (steps.isEmpty()) {
@@ -226,7 +226,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return capitalized(String.join("; ", clauses)) + ".";
   }
 
-  private static String name(List<Integer> nodes) {
+  static String name(List<Integer> nodes) {
     return nodes.size() == 1
         ? "node " + nodes.getFirst()
         : "nodes " + joined(nodes.subList(0, nodes.size() - 1), ", ") + " and " + nodes.getLast();

@@ -225,12 +225,23 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   private void awaitServing() throws InterruptedException {
-    if (await(START_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
-      throw new Exit(
-          Exit.FAILED,
-          "%d shards still do not serve after %d s: see the logs in %s."
-              .formatted(
-                  status().count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    while (await(CATCH_UP_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+      Status status = status();
+      for (Status.Shard shard : status.shards()) {
+        if (shard.state() == Health.UNAVAILABLE && shard.diagnosis().needsOperator(shard.replicas().size())) {
+          throw new Exit(
+              Exit.FAILED,
+              "the nodes run, but shard %d does not serve. %s %s"
+                  .formatted(shard.id(), shard.diagnosis().reason(), shard.diagnosis().cure()));
+        }
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.FAILED,
+            "%d shards still do not serve after %d s: see the logs in %s."
+                .formatted(status.count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+      }
     }
     // A shard survives a fault only once its third replica has caught up, which is usually at once.
     await(CATCH_UP_LIMIT, Status::allHealthy);

@@ -19,9 +19,11 @@ public enum ReplicaCondition {
   DISK_HUNG("waiting for a disk that hangs"),
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
+  OLD_DISK("on a disk that has gone back"),
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
+  WAITING("restarted, with neither the directory nor a witness in reach"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
@@ -48,10 +50,10 @@ public enum ReplicaCondition {
     }
     return switch (copy.get().state()) {
       case NO_LOG -> NO_LOG;
-      case COPIED_LOG -> COPIED_LOG;
+      case COPIED_LOG -> node.hasOldDisk() ? OLD_DISK : COPIED_LOG;
       case OLD_LOG -> OLD_LOG;
-      case UNCORROBORATED -> UNCORROBORATED;
-      case RESTARTED -> RESTARTED;
+      case UNCORROBORATED -> node.disk().isStranded() ? WAITING : UNCORROBORATED;
+      case RESTARTED -> node.disk().isStranded() ? WAITING : RESTARTED;
       case COPYING -> COPYING;
       case CAUGHT_UP -> {
         // Without a leader, any fellow that knows of a later process refuses this one's votes.

@@ -23,11 +23,15 @@ public record Status(
     List<Integer> directoryReplicas,
     Health directoryState,
     @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
+    WitnessStatus witness,
     long inDoubt,
     long orphaned) {
   /**
    * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
    * also if it answers that its disk hangs.
+   *
+   * @param oldDisk it started on a disk that had gone back, and has not caught up since
+   * @param waiting it can reach neither the directory nor a witness, to learn whether its disk has
    */
   public record Node(
       int id,
@@ -38,7 +42,9 @@ public record Status(
       Life state,
       long coordinated,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean oldDisk,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting) {}
 
   /**
    * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is

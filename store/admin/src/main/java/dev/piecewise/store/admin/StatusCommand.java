@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.function.Predicate;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
@@ -34,6 +35,7 @@ public final class StatusCommand implements Runnable {
       out.println(Json.write(status));
     } else {
       printNodes(status, out);
+      printWitness(status.witness(), out);
       printShards(status, out);
     }
   }
@@ -59,12 +61,33 @@ public final class StatusCommand implements Runnable {
     status.nodes().stream()
         .filter(Status.Node::diskHung)
         .forEach(node -> out.printf("Node %d answers, but its disk hangs.%n", node.id()));
+    list(status, Status.Node::oldDisk, "On a disk that has gone back, and not caught up", out);
+    list(status, Status.Node::waiting, "Waiting for the directory, a witness or resume", out);
     out.printf(
         "%nThe directory is on nodes %s, leader %s.%n",
         status.directoryReplicas(), Objects.toString(status.directoryLeader(), "none"));
     if (status.directoryDiagnosis() != null) {
       out.printf("  It is %s.%n", status.directoryState());
       print(status.directoryDiagnosis(), out);
+    }
+  }
+
+  private static void list(Status status, Predicate<Status.Node> which, String what, PrintWriter out) {
+    List<Integer> nodes = status.nodes().stream().filter(which).map(Status.Node::id).toList();
+    if (!nodes.isEmpty()) {
+      out.printf("%s: %s.%n", what, Diagnosis.name(nodes));
+    }
+  }
+
+  private static void printWitness(WitnessStatus witness, PrintWriter out) {
+    switch (witness.state()) {
+      case OK -> out.printf("The witness is %s.%n", witness.folder());
+      case OUT_OF_REACH -> out.printf("The witness, %s, is out of reach.%n", witness.folder());
+      case NONE -> out.println("The cluster has no witness.");
+      case UNKNOWN -> {}
+    }
+    if (witness.reason() != null) {
+      print(witness.reason(), witness.cure(), out);
     }
   }
 
@@ -110,6 +133,10 @@ public final class StatusCommand implements Runnable {
   }
 
   private static void print(Diagnosis diagnosis, PrintWriter out) {
-    out.printf("    Why:  %s%n    Cure: %s%n", diagnosis.reason(), diagnosis.cure());
+    print(diagnosis.reason(), diagnosis.cure(), out);
+  }
+
+  private static void print(String reason, String cure, PrintWriter out) {
+    out.printf("    Why:  %s%n    Cure: %s%n", reason, cure);
   }
 }

@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.node.DiskReport;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSnapshotTest {
+  private static final DiskReport STRANDED = new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist");
+
   /** It reports on a cluster that has changed, and then has no chart or only the founding one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -48,8 +52,7 @@ class ClusterSnapshotTest {
               true,
               false,
               7,
-              List.of(),
-              List.of(),
+              null,
               List.of(),
               null,
               leading,
@@ -103,44 +106,60 @@ class ClusterSnapshotTest {
   }
 
   @Test
-  void removedNodesThatAnErasedOneAwaitsAreNotToBeStarted() {
-    var erased =
-        new NodeReport(
-            "",
-            0,
-            1,
-            "",
-            0,
-            0,
-            true,
-            false,
-            false,
-            -1,
-            List.of(2, 3),
-            List.of(),
-            List.of(),
-            null,
-            List.of(),
-            null,
-            Map.of());
-    ClusterSnapshot all = survey(List.of(), erased);
-    var nodes = List.of(member(0), member(1), member(2).asRemoved(), member(3).asRemoved());
+  void oldDisksAreNamedWithTheirCure() {
+    var old = new DiskReport(DiskVerdict.OLD, 1, "/w", null);
     Status status =
-        new ClusterSnapshot(all.config().withNodes(nodes), all.atlas(), all.reports(), List.of())
+        survey(
+                List.of(),
+                report(0, old, replica(0, false, State.COPIED_LOG)),
+                report(1, old, replica(0, false, State.COPIED_LOG)),
+                report(2, replica(0, false, State.CAUGHT_UP)))
             .status();
-    assertThat(status.ownerOf(0).diagnosis().cure()).startsWith("Start node 1,");
+
+    assertThat(status.nodes()).map(Status.Node::oldDisk).containsExactly(true, true, false, false);
+    assertThat(status.ownerOf(0).diagnosis().reason())
+        .isEqualTo("Nodes 0 and 1 are on a disk that has gone back.");
+    assertThat(status.ownerOf(0).diagnosis().cure())
+        .contains("`recover --accept-data-loss`")
+        .doesNotContain("resume");
   }
 
   @Test
-  void foldersOfDifferentHistoriesAreNamed() {
-    ClusterSnapshot clusterSnapshot =
-        survey(
-            List.of(),
-            report(0, List.of(1, 2), replica(0, false, State.RESTARTED)),
-            report(1, replica(0, false, State.RESTARTED)),
-            report(2, replica(0, false, State.RESTARTED)));
-    assertThat(clusterSnapshot.status().ownerOf(0).diagnosis().reason())
-        .contains("node 0 has another history than that of nodes 1 and 2");
+  void nodesThatWaitAreNamedWithTheWitnessAndTheCure() {
+    ClusterSnapshot cluster = allRestarted(STRANDED, STRANDED, STRANDED);
+    Status status = cluster.status();
+
+    assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`").doesNotContain("recover");
+    assertThat(status.witness().state()).isEqualTo(WitnessStatus.State.OUT_OF_REACH);
+    assertThat(status.witness().reason()).startsWith("For nodes 0, 1 and 2, /w does not exist.");
+    assertThat(Resumption.objectionIn(cluster)).isEmpty();
+    assertThat(Resumption.of(cluster))
+        .isEqualTo(new Resumption(List.of(0, 1, 2), List.of(3), List.of()));
+  }
+
+  @Test
+  void noNodeIsResumedWhileOneMayYetReadTheWitness() {
+    var reading = new DiskReport(DiskVerdict.WAITING, 1, "/w", null);
+
+    assertThat(Resumption.objectionIn(allRestarted(STRANDED, reading, STRANDED)).orElseThrow())
+        .contains("may yet answer node 1");
+  }
+
+  @Test
+  void noNodeIsResumedWhileAnotherHasALaterTopology() {
+    ClusterSnapshot cluster =
+        survey(List.of(), report(0, STRANDED), report(3, 5, DiskReport.UNWITNESSED));
+
+    assertThat(Resumption.objectionIn(cluster).orElseThrow())
+        .startsWith("the topology of node 3 is later than that of node 0");
+  }
+
+  private static ClusterSnapshot allRestarted(DiskReport... disks) {
+    return survey(
+        List.of(),
+        IntStream.range(0, disks.length)
+            .mapToObj(id -> report(id, disks[id], replica(0, false, State.RESTARTED)))
+            .toArray(NodeReport[]::new));
   }
 
   @Test
@@ -200,11 +219,15 @@ class ClusterSnapshotTest {
   }
 
   private static NodeReport report(int id, NodeReport.Replica... replicas) {
-    return report(id, List.of(), replicas);
+    return report(id, DiskReport.UNWITNESSED, replicas);
+  }
+
+  private static NodeReport report(int id, DiskReport disk, NodeReport.Replica... replicas) {
+    return report(id, 0, disk, replicas);
   }
 
   private static NodeReport report(
-      int id, List<Integer> strangers, NodeReport.Replica... replicas) {
+      int id, long epoch, DiskReport disk, NodeReport.Replica... replicas) {
     return new NodeReport(
         "",
         id,
@@ -213,11 +236,10 @@ class ClusterSnapshotTest {
         0,
         0,
         true,
-        true,
+        disk.verdict() == DiskVerdict.CURRENT,
         false,
-        0,
-        List.of(),
-        strangers,
+        epoch,
+        disk,
         List.of(),
         null,
         List.of(replicas),

@@ -55,8 +55,8 @@ class DiagnosisTest {
   }
 
   @Test
-  void aSoleMemberWaitsEvenForOneNode() {
-    assertThat(Diagnosis.ofUnavailable(Map.of(0, RESTARTED)).awaiting(List.of(3), 0).cure())
+  void aSoleMemberWaitsForTheOneNewcomerOfItsMove() {
+    assertThat(Diagnosis.ofUnavailable(Map.of(0, RESTARTED)).awaiting(List.of(3)).cure())
         .startsWith("Start node 3, or if it is lost for good, run `recover --lost 3 ");
   }
 

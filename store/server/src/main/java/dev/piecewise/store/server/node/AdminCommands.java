@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
@@ -53,15 +54,17 @@ final class AdminCommands implements AutoCloseable {
   private final Node node;
   private final ChangeSubmitter changeSubmitter;
   private final ProgressHistory history;
+  private final WitnessAdmin witnessAdmin;
   private final Reconciliations reconciliations;
 
-  AdminCommands(ClusterConfig config, ConfigSource configSource, Path folder, Node node) {
+  AdminCommands(ClusterConfig config, ConfigSource configSource, Path folder, Node node, WitnessAccess witnessAccess) {
     this.configSource = configSource;
     this.config = config;
     this.folder = folder;
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
     history = new ProgressHistory(node);
+    witnessAdmin = new WitnessAdmin(node, witnessAccess);
     reconciliations = new Reconciliations(node);
   }
 
@@ -75,7 +78,8 @@ final class AdminCommands implements AutoCloseable {
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
-      case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
+      case String it when it.equals("CHANGE") -> eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
+      case String it when it.equals("WITNESS") -> eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->
@@ -85,11 +89,10 @@ final class AdminCommands implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<Bytes> change(List<String> words) {
+  /** For work that does not block, and so needs no thread. */
+  private static CompletableFuture<Bytes> eventually(Supplier<CompletableFuture<?>> work) {
     try {
-      return changeSubmitter
-          .ask(words)
-          .thenApply(changeReport -> Bytes.of(Json.write(changeReport)));
+      return work.get().thenApply(value -> Bytes.of(Json.write(value)));
     } catch (NumberFormatException _) {
       return refusal("value is not an integer or out of range");
     } catch (IllegalArgumentException mistake) {
@@ -161,8 +164,7 @@ final class AdminCommands implements AutoCloseable {
         complete,
         node.isDiskHung(),
         host.chart().epoch(),
-        host.awaited(),
-        host.strangers(),
+        witnessAdmin.report(host, Optional.empty()),
         node.heard(),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),

@@ -76,6 +76,10 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
               Address.parse(arguments.get(0)), Address.parse(arguments.get(1)), false, true);
       return new TopologyChange.Join(member.addresses(), Boolean.parseBoolean(arguments.get(2)));
     }
+    if (name.equals("WITNESS")) {
+      ClusterConfig.require(arguments.size() == 1, "WITNESS takes a location");
+      return new TopologyChange.SetWitness(arguments.getFirst());
+    }
     if (declaresALoss(name)) {
       return new TopologyChange.DeclareLost(
           arguments.stream().map(Integer::valueOf).distinct().toList(), name.equals("ABANDONED"));

@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 
@@ -14,8 +16,7 @@ import java.util.Map;
  * @param complete whether it knows which groups it is a member of, and counts in all of them
  * @param diskHung whether a write to its folder has been waiting for seconds
  * @param epoch that of its chart, or -1 if it has none
- * @param awaited the nodes whose topology it must still hear, all but one, to confirm its own
- * @param strangers those of them whose topology is of another history
+ * @param disk whether its disk has gone back, and what it knows of the witness
  * @param heard the nodes that have lately spoken to it
  * @param directory its copy of the directory, or null
  * @param marks how often its machines took each named branch
@@ -31,16 +32,24 @@ public record NodeReport(
     boolean complete,
     boolean diskHung,
     long epoch,
-    List<Integer> awaited,
-    List<Integer> strangers,
+    DiskReport disk,
     List<Integer> heard,
     ResourceUsage usage,
     List<Replica> replicas,
     Replica directory,
     Map<String, Long> marks) {
+  public NodeReport {
+    disk = Objects.requireNonNullElse(disk, DiskReport.UNWITNESSED);
+  }
+
   /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */
   public boolean hasRecovered() {
     return verified && complete && !diskHung;
+  }
+
+  /** Whether it started on a disk that had gone back, and has not caught up since. */
+  public boolean hasOldDisk() {
+    return disk.verdict() == DiskVerdict.OLD && !complete;
   }
 
   /**

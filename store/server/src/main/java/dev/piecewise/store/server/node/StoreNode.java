@@ -249,7 +249,7 @@ public final class StoreNode implements AutoCloseable {
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);
     Address address = config.node(node.id()).client();
-    adminCommands = new AdminCommands(config, configSource, folder, node);
+    adminCommands = new AdminCommands(config, configSource, folder, node, witnessAccess);
     var settings =
         new RespServerSettings(
             address.resolve(),

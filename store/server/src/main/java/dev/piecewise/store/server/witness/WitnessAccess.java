@@ -46,6 +46,15 @@ public final class WitnessAccess {
     }
   }
 
+  /** The folder that a location means on this node, for the operator. */
+  public String describe(String location) {
+    try {
+      return WitnessLocation.resolve(data, location).toString();
+    } catch (IOException _) {
+      return location;
+    }
+  }
+
   /** Says why an operation failed, in a clause. */
   public static String explain(Throwable failure) {
     return switch (failure) {

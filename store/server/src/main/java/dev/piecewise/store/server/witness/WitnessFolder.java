@@ -81,6 +81,12 @@ public record WitnessFolder(Path path, String founding) {
     }
   }
 
+  /** Whether the folder exists, and has been claimed for this cluster. */
+  public boolean isClaimed() throws IOException {
+    return Files.isDirectory(path)
+        && namesIn(path).stream().anyMatch(name -> name.founding().equals(founding));
+  }
+
   /** The name of the latest file, which costs only a listing. */
   public Name latestName() throws IOException {
     return ownNames().getLast();

@@ -1,0 +1,65 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.server.node.NodeReport;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Whose disks {@code resume} declares current, as its {@code --json} prints it.
+ *
+ * @param resumed the nodes that wait. One without a topology has nothing to be believed
+ * @param silent the nodes that do not answer, any of which may have a later topology
+ * @param oldDisks the nodes whose disks are known to have gone back, and which stay lost
+ */
+record Resumption(List<Integer> resumed, List<Integer> silent, List<Integer> oldDisks) {
+  static Resumption of(ClusterSnapshot cluster) {
+    return new Resumption(
+        those(cluster, Resumption::waits),
+        cluster.config().ids().stream().filter(id -> !cluster.reports().containsKey(id)).toList(),
+        those(cluster, NodeReport::hasOldDisk));
+  }
+
+  static boolean isNeededIn(ClusterSnapshot cluster) {
+    return !those(cluster, it -> waits(it) && it.disk().isStranded()).isEmpty();
+  }
+
+  /** Why no node may be resumed now, as a sentence. A few seconds may end each cause. */
+  static Optional<String> objectionIn(ClusterSnapshot cluster) {
+    long latest = latestEpochIn(cluster);
+    List<Integer> behind = those(cluster, it -> waits(it) && it.epoch() < latest);
+    if (!behind.isEmpty()) {
+      return Optional.of(
+          ("the topology of %s is later than that of %s, whose disks may have gone back. If the"
+                  + " network between them is sound, start the latter on empty folders, or run"
+                  + " recover.")
+              .formatted(
+                  Diagnosis.name(those(cluster, it -> it.epoch() == latest)),
+                  Diagnosis.name(behind)));
+    }
+    List<Integer> reading = those(cluster, it -> waits(it) && !it.disk().isStranded());
+    return reading.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the witness may yet answer %s, and only it can tell an old disk: see status."
+                .formatted(Diagnosis.name(reading)));
+  }
+
+  static long latestEpochIn(ClusterSnapshot cluster) {
+    return cluster.reports().values().stream().mapToLong(NodeReport::epoch).max().orElseThrow();
+  }
+
+  private static boolean waits(NodeReport node) {
+    return node.disk().verdict() == DiskVerdict.WAITING && node.epoch() > Topology.NONE.epoch();
+  }
+
+  private static List<Integer> those(ClusterSnapshot cluster, Predicate<NodeReport> condition) {
+    return cluster.reports().values().stream()
+        .filter(condition)
+        .map(NodeReport::id)
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.contracts.placement.Witness;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "witness",
+    sortOptions = false,
+    description = {
+      "Names the cluster's witness, by which it knows disks that have gone back.",
+      "The folder is made if need be, and every node that runs must see it at this path. Returns"
+          + " once it holds the cluster's record."
+    })
+public final class WitnessCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FOLDER",
+      description =
+          "An unused folder outside every node's disk, such as one on a file share. With none, a"
+              + " restart of all nodes waits for resume.")
+  private String given;
+
+  @Mixin private ChangeOptions change;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterSnapshot cluster = ClusterSnapshot.of(change.target().config());
+    List<Path> dataFolders =
+        cluster.reports().values().stream().map(report -> Path.of(report.data())).toList();
+    Optional<Path> folder = WitnessArgument.folderOf(given, dataFolders);
+    String location = folder.map(this::locationOf).orElse(Witness.NONE);
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
+    } else if (cluster.status().directoryLeader() == null && Resumption.isNeededIn(cluster)) {
+      throw new Exit(Exit.FAILED, "the cluster waits after a restart: run resume first.");
+    }
+    if (folder.isPresent()) {
+      var requests = new WitnessRequests(cluster.config(), change.target().secret());
+      List<Integer> nodes = List.copyOf(cluster.reports().keySet());
+      requireNone(requests.askAll(nodes.subList(0, 1), _ -> List.of("RESERVE", location)));
+      requireNone(requests.askAll(nodes, _ -> List.of("CHECK", location)));
+    }
+    return change.make(
+        List.of("WITNESS", location),
+        _ ->
+            folder
+                .map(it -> "The witness is " + it + ".")
+                .orElse("The cluster has no witness: a restart of all nodes waits for resume."));
+  }
+
+  private String locationOf(Path folder) {
+    return change.local().map(it -> it.folder().locationOf(folder)).orElseGet(folder::toString);
+  }
+
+  private static void requireNone(SortedMap<Integer, String> problems) {
+    if (!problems.isEmpty()) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the witness must be an unused folder that all nodes share, but for node %d, %s."
+              .formatted(problems.firstKey(), problems.firstEntry().getValue()));
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.piecewise.store.admin;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.server.node.NodeReport;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * The part of a {@link Status} that is about the witness.
+ *
+ * @param folder null if the cluster has none, or no node answers
+ * @param reason one or more sentences, left out if nothing is amiss
+ * @param cure likewise
+ */
+public record WitnessStatus(
+    String folder,
+    State state,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String reason,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String cure) {
+  public enum State {
+    /** No node that answers has failed to use it. */
+    OK,
+    OUT_OF_REACH,
+    NONE,
+    /** No node that has a topology answers. */
+    UNKNOWN;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static WitnessStatus of(Collection<NodeReport> reports) {
+    Optional<NodeReport> informed =
+        reports.stream()
+            .filter(it -> it.epoch() >= 0)
+            .max(Comparator.comparing(NodeReport::epoch).thenComparing(it -> it.disk().witness() != null));
+    if (informed.isEmpty()) {
+      return new WitnessStatus(null, State.UNKNOWN, null, null);
+    }
+    String folder = informed.get().disk().witness();
+    if (folder == null) {
+      return new WitnessStatus(
+          null,
+          State.NONE,
+          "Nothing shows whether disks have gone back, so a restart of all nodes waits for `resume`.",
+          "Name one with `witness FOLDER`.");
+    }
+    List<NodeReport> troubled =
+        reports.stream()
+            .filter(it -> Objects.equals(it.disk().witness(), folder))
+            .filter(it -> it.disk().witnessProblem() != null)
+            .sorted(Comparator.comparing(NodeReport::id))
+            .toList();
+    return troubled.isEmpty()
+        ? new WitnessStatus(folder, State.OK, null, null)
+        : new WitnessStatus(
+            folder,
+            State.OUT_OF_REACH,
+            "For %s, %s. Moves and repairs wait meanwhile, and so does a restart of all nodes."
+                .formatted(
+                    Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
+                    troubled.getFirst().disk().witnessProblem()),
+            "Bring it back, or name another with `witness FOLDER`.");
+  }
+}

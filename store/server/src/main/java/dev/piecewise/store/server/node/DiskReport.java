@@ -1,0 +1,22 @@
+package dev.piecewise.store.server.node;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+
+/**
+ * The part of a {@link NodeReport} that says whether the node's disk has gone back.
+ *
+ * @param start the name of the node's present start, for {@code resume}
+ * @param witness the folder that it takes for the witness, or null if it knows of none
+ * @param witnessProblem why it cannot use that folder, or null if it can or has no need to
+ */
+public record DiskReport(DiskVerdict verdict, long start, String witness, String witnessProblem) {
+  /** Stands for the report of a node from before there were witnesses. */
+  public static final DiskReport UNWITNESSED = new DiskReport(DiskVerdict.CURRENT, 0, null, null);
+
+  /** Whether only the directory, a witness that returns, or {@code resume} can end its wait. */
+  @JsonIgnore
+  public boolean isStranded() {
+    return verdict == DiskVerdict.WAITING && (witness == null || witnessProblem != null);
+  }
+}
