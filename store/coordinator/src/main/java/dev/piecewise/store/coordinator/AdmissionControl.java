@@ -46,6 +46,8 @@ final class AdmissionControl {
    */
   private static final int UNANSWERED_PER_PERMIT = 16;
 
+  private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
+
   private final CoordinatorSettings coordinatorSettings;
   private final CoordinatorSettings.Admission limits;
   private final RoutingTable routingTable;
@@ -265,6 +267,9 @@ final class AdmissionControl {
     congested.removeIf(shard -> queueOf(shard).isEmpty());
     for (int shard : congested) {
       tick(queueOf(shard), "refused: slow shard", context);
+      if (isAway(queueOf(shard))) {
+        queueOf(shard).removeFirstIf(OpenRequest::isBatch, refusing(BATCH_REFUSED, context));
+      }
     }
     toRecheck.addAll(congested);
   }
@@ -299,8 +304,17 @@ final class AdmissionControl {
         || (leaderLocator.isOpen() && belowLimits);
   }
 
+  private boolean isAway(AdmissionQueue shard) {
+    LeaderLocator leaderLocator = routingTable.ofShard(shard.shard);
+    return leaderLocator != null && leaderLocator.isAway();
+  }
+
   private OpenRequest offerToShards(OpenRequest open, Context context) {
     List<AdmissionQueue> shards = shardsOf(open);
+    if (open.isBatch() && shards.stream().anyMatch(this::isAway)) {
+      refuse(open, BATCH_REFUSED, context);
+      return null;
+    }
     for (AdmissionQueue queue : shards) {
       if (!queue.isEmpty() || !hasRoom(queue)) {
         congested.add(queue.shard);

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import java.util.function.Predicate;
 
 import dev.piecewise.machine.Ref;
 import java.util.ArrayDeque;
@@ -97,6 +98,16 @@ final class AdmissionQueue {
     }
     servedAtTick = ticks;
     return open;
+  }
+
+  /** Hands over each client's oldest requests, for as long as they meet a condition. */
+  void removeFirstIf(Predicate<OpenRequest> condition, Consumer<OpenRequest> refuse) {
+    for (Deque<OpenRequest> waiting : byFlow.values()) {
+      while (!waiting.isEmpty() && condition.test(waiting.getFirst())) {
+        refuse.accept(waiting.removeFirst());
+      }
+    }
+    byFlow.values().removeIf(Deque::isEmpty);
   }
 
   /** Hands over all the requests of a client. */

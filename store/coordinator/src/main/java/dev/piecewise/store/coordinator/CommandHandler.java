@@ -11,6 +11,7 @@ interface CommandHandler {
   static CommandHandler of(Command command, CoordinatorSettings coordinatorSettings) {
     return switch (command) {
       case Command.Run run -> new PlainTransaction(run.ops());
+      case Command.Batch batch -> new PlainTransaction(batch.ops());
       case Command.RunOnce once -> new IdempotentTransaction(once, coordinatorSettings.retention());
       case Command.Status status -> new IdempotentTransaction.Status(status.id());
       case Command.Scan scan -> new KeyspaceHandlers.Scan(scan, coordinatorSettings.pageKeys());

@@ -11,6 +11,9 @@ import dev.piecewise.store.contracts.store.ShardMap;
  * waiting request between a dead leader and the followers that still believe in it.
  */
 final class LeaderLocator {
+  /** For how long a vote shows that the shard has a quorum: from one batch to the next. */
+  private static final long QUORUM_MILLIS = 50;
+
   private final CoordinatorSettings coordinatorSettings;
   private ShardMap.Owner owner;
   private Ref<Shard.Request> leader;
@@ -29,6 +32,9 @@ final class LeaderLocator {
 
   /** The last that the shard has named, and not the highest: a recovered shard may go back. */
   private long generation;
+
+  /** Until when, in elapsed time, a batch may use this shard without a {@link QuorumCheck}. */
+  private long quorumUntilMillis = Long.MIN_VALUE;
 
   LeaderLocator(ShardMap.Owner owner, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
@@ -72,6 +78,19 @@ final class LeaderLocator {
     return searchTicks > ticks;
   }
 
+  /** Whether it has had no leader for longer than an election usually takes. */
+  boolean isAway() {
+    return isSoughtFor(coordinatorSettings.resendTicks());
+  }
+
+  void showedQuorum(long nowMillis) {
+    quorumUntilMillis = nowMillis + QUORUM_MILLIS;
+  }
+
+  boolean hasJustShownQuorum(long nowMillis) {
+    return nowMillis < quorumUntilMillis;
+  }
+
   boolean isDown() {
     return searchTicks > coordinatorSettings.downTicks();
   }
@@ -109,7 +128,7 @@ final class LeaderLocator {
     // A leader that wakes from a pause answers old probes before it learns that it is deposed.
     if (hint.leader() == hint.node() && (fromLeader || isSearching())) {
       // After a cut, parts that stayed lost would leave the others holding their keys.
-      boolean resend = denied || !fromLeader || isSoughtFor(coordinatorSettings.resendTicks());
+      boolean resend = denied || !fromLeader || isAway();
       leader = leader.on(hint.node());
       denied = false;
       searchTicks = 0;

@@ -58,16 +58,21 @@ final class OpenRequest {
         && !OpEvaluator.mayWrite(ops.getFirst());
   }
 
+  boolean isBatch() {
+    return request.command() instanceof Command.Batch;
+  }
+
   boolean isSweep() {
     return switch (request.command()) {
       case Command.Scan _, Command.CountKeys _, Command.Flush _ -> true;
-      case Command.Run _, Command.RunOnce _, Command.Status _ -> false;
+      case Command.Run _, Command.Batch _, Command.RunOnce _, Command.Status _ -> false;
     };
   }
 
   List<Op> ops() {
     return switch (request.command()) {
       case Command.Run run -> run.ops();
+      case Command.Batch batch -> batch.ops();
       case Command.RunOnce once -> once.ops();
       default -> List.of();
     };

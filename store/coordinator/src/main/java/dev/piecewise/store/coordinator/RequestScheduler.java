@@ -75,7 +75,8 @@ final class RequestScheduler {
   }
 
   private void start(RunningRequest runningRequest, Context context) {
-    if (runningRequest.ticks >= coordinatorSettings.patienceTicks()) {
+    if (runningRequest.ticks >= coordinatorSettings.patienceTicks()
+        || isLateBatch(runningRequest)) {
       giveUp(runningRequest, false, context);
       return;
     }
@@ -103,6 +104,7 @@ final class RequestScheduler {
       }
       if (hopeless
           || leaderLocator.isDown()
+          || (runningRequest.open.isBatch() && leaderLocator.isAway())
           || (!leaderLocator.isOpen()
               && parkedWeight >= coordinatorSettings.admission().admittedWeight())) {
         context.mark("refused: shard is down");
@@ -120,6 +122,9 @@ final class RequestScheduler {
       shardRound =
           ShardRound.stampCheck(attemptId, calls.getFirst().slot(), context.self(Shard.CLIENT));
       calls = shardRound.unanswered();
+    } else if (runningRequest.open.isBatch() && !runningRequest.quorumChecked) {
+      shardRound = QuorumCheck.before(shardRound, routingTable, context);
+      calls = shardRound.unanswered();
     }
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
@@ -127,6 +132,12 @@ final class RequestScheduler {
     runningRequest.roundTicks = 0;
     running.put(attemptId.number(), runningRequest);
     send(runningRequest, calls, context);
+  }
+
+  /** A batch that cannot begin soon gives way, while its commands still have time to run apart. */
+  private boolean isLateBatch(RunningRequest runningRequest) {
+    return runningRequest.open.isBatch()
+        && runningRequest.ticks > 2 * (coordinatorSettings.resendTicks() + admission.delayTicks());
   }
 
   void note(AttemptId attemptId, LogDependency place) {
@@ -144,7 +155,12 @@ final class RequestScheduler {
     routingTable.heard();
     Optional<Shard.Reply> whole = runningRequest.shardRound.hear(reply, routingTable, context);
     if (reply instanceof Shard.Voted voted) {
-      tellAdmission(runningRequest, voted, context);
+      if (runningRequest.open.isBatch()) {
+        routingTable.of(voted.slot()).showedQuorum(context.elapsedMillis());
+      }
+      if (!(runningRequest.shardRound instanceof QuorumCheck)) {
+        tellAdmission(runningRequest, voted, context);
+      }
       // A read is answered whatever its stamp.
       if (runningRequest.shardRound instanceof CommitRound
           || runningRequest.shardRound.isStampCheck()) {
@@ -193,6 +209,7 @@ final class RequestScheduler {
   private void conclude(RunningRequest runningRequest, Shard.Reply reply, Context context) {
     ShardRound shardRound = endRound(runningRequest, context);
     boolean mayHaveWritten = shardRound.mayWrite();
+    runningRequest.quorumChecked = false;
     if (reply instanceof Shard.Forgotten && mayHaveWritten) {
       context.mark("attempt forgotten");
       giveUp(runningRequest, true, context);
@@ -206,6 +223,10 @@ final class RequestScheduler {
         case CONFLICT -> retry(runningRequest, context);
         case BUSY -> giveUp(runningRequest, false, context);
       }
+    } else if (shardRound instanceof QuorumCheck) {
+      context.mark("checked the quorums of a batch");
+      runningRequest.quorumChecked = true;
+      start(runningRequest, context);
     } else {
       runningRequest.ticks = runningRequest.commandHandler.isWary() ? runningRequest.ticks : 0;
       runningRequest
@@ -246,7 +267,10 @@ final class RequestScheduler {
     }
 
     int overdueTicks = runningRequest.ticks - coordinatorSettings.patienceTicks();
-    if (overdueTicks
+    if (runningRequest.shardRound instanceof QuorumCheck && isLateBatch(runningRequest)) {
+      context.mark("refused a batch for a silent shard");
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
+    } else if (overdueTicks
         >= (runningRequest.shardRound.mayWrite() ? coordinatorSettings.withdrawTicks() : 0)) {
       giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
     } else if (overdueTicks == 0) {
@@ -343,7 +367,7 @@ final class RequestScheduler {
             runningRequest,
             calls.stream().filter(it -> changedHands(it.slot(), former)).toList(),
             context);
-      } else if (wasSplit(calls.getFirst().slot(), former)) {
+      } else if (calls.stream().anyMatch(it -> wasSplit(it.slot(), former))) {
         endRound(runningRequest, context);
         start(runningRequest, context);
       }
@@ -368,6 +392,7 @@ final class RequestScheduler {
 
   private void park(RunningRequest runningRequest, int awaitedSlot) {
     runningRequest.awaitedSlot = awaitedSlot;
+    runningRequest.quorumChecked = false;
     parked.add(runningRequest);
     parkedWeight += runningRequest.open.weight;
   }
@@ -377,6 +402,7 @@ final class RequestScheduler {
     parked.clear();
     for (RunningRequest runningRequest : waiting) {
       if (runningRequest.ticks >= coordinatorSettings.patienceTicks()
+          || isLateBatch(runningRequest)
           || hasWaited(runningRequest)) {
         runningRequest.awaitedSlot = RunningRequest.NO_SLOT;
         parkedWeight -= runningRequest.open.weight;

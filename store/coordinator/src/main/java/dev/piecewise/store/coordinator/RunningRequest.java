@@ -33,6 +33,9 @@ final class RunningRequest {
    */
   boolean stampChecked;
 
+  /** Whether its last round was a {@link QuorumCheck} that all shards passed, however slowly. */
+  boolean quorumChecked;
+
   /** What the votes of its round have read so far. */
   long resultBytes;
 

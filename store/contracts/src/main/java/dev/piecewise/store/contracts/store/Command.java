@@ -13,6 +13,13 @@ public sealed interface Command {
   record Run(List<Op> ops) implements Command {}
 
   /**
+   * The same, for commands that did not ask to run together and can be sent apart. It locks no key
+   * before each of its shards has shown that it has a quorum. It is soon answered {@code TryAgain}
+   * if one does not, so that the others' keys are not left in doubt.
+   */
+  record Batch(List<Op> ops) implements Command {}
+
+  /**
    * The same, at most once for an id. Answered {@code Committed} with no results, {@code Declined},
    * {@code IdReused}, {@code Expired} or {@code TooFar}. The reason for a decline is not kept, and
    * is always given as {@code CONDITION}. A resend is a request with the same id and operations,

@@ -142,6 +142,13 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(
                 COMMITTED, TRY_AGAIN, "refused: waited for too long", "withdrew an attempt")
             .search(Search.deep(LOOSE, 300, 200)),
+        CoordinatorScenario.large(CoordinatorWorkload.batches())
+            .splitting()
+            .refinement("refines.batches")
+            .clockReadings(0, 1000)
+            .reachesMark(
+                COMMITTED, "checked the quorums of a batch", "refused a batch for a silent shard")
+            .search(Search.deep(LOOSE, 500, 200)),
         CoordinatorScenario.large(CoordinatorWorkload.conditions())
             .splitting()
             .refinement("refines.conditions")

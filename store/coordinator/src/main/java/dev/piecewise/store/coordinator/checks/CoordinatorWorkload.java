@@ -99,6 +99,13 @@ record CoordinatorWorkload(
         1, false, List.of(List.of(run(new Op.Increment(A, 1), new Op.Increment(B, 1)))));
   }
 
+  /** Pipelined commands on two shards, beside a transfer. The results show what ran, and when. */
+  static CoordinatorWorkload batches() {
+    Command batch = new Command.Batch(List.of(new Op.Increment(A, 1), new Op.Increment(B, 1)));
+    return new CoordinatorWorkload(
+        1, false, List.of(List.of(batch, batch, AUDIT), List.of(pay(B, A, 1), batch)));
+  }
+
   /** More at once than admission control lets in. Each result shows how many went before it. */
   static CoordinatorWorkload threeIncrements() {
     return new CoordinatorWorkload(

@@ -3,8 +3,12 @@ package dev.piecewise.store.server.connection;
 /**
  * How much one connection does at a time.
  *
- * @param batchOps pipelined commands of one slot share a transaction up to this many operations
+ * @param batchOps pipelined commands share a transaction up to this many operations
  * @param batchBytes and up to this many bytes of keys and values
+ * @param longPipeline commands of different slots share one only if so many calls are waiting. A
+ *     shorter pipeline gains too little to be worth locks
+ * @param batchValues and only if they read at most so many values, which may have 1 MiB each. The
+ *     store would leave a write in doubt if it had no room for what was read with it
  * @param concurrentCalls how many TXN calls and reads may be begun and not yet replied to
  * @param concurrentReads how many requests for reads may be open
  * @param replyBytes after this much of replies, the connection asks the socket for room
@@ -14,10 +18,12 @@ package dev.piecewise.store.server.connection;
 public record ConnectionSettings(
     int batchOps,
     int batchBytes,
+    int longPipeline,
+    int batchValues,
     int concurrentCalls,
     int concurrentReads,
     int replyBytes,
     int spareGuesses) {
   public static final ConnectionSettings STANDARD =
-      new ConnectionSettings(256, 1 << 20, 2_048, 128, 1 << 20, 16);
+      new ConnectionSettings(256, 1 << 20, 8, 16, 2_048, 128, 1 << 20, 16);
 }

@@ -11,7 +11,6 @@ import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.command.ResultReplies;
 import dev.piecewise.store.server.resp.RespReply;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -19,69 +18,83 @@ import java.util.List;
 
 /**
  * Pipelined data commands, run as one transaction: that keeps their order and costs one round trip.
- * The client did not ask for all or nothing, though, so when the transaction fails it is cut into
- * parts, until each failure belongs to a single command.
+ * The client did not ask for all or nothing, though, so when the transaction fails the commands run
+ * in parts. The first part is one command, and each success doubles the next. So every failure
+ * comes to belong to a single command, and none waits for more than one failed part.
  *
- * <p>Commands share a batch only if all their keys are in one slot. A transaction that is in doubt
- * cannot be cut, and one across shards would keep its keys locked on all of them while any is away.
+ * <p>A transaction that is in doubt cannot be cut, and one across shards keeps its keys locked on
+ * all of them while any is away. So the store may refuse a {@link Command.Batch}, and commands of
+ * different slots share one only if the pipeline is long and they read few values.
  */
 final class PipelineBatch implements ConnectionJob {
-  /** The commands that are still to run. The first part is the one under way. */
-  private final ArrayDeque<List<Call.Data>> parts = new ArrayDeque<>();
+  /** The commands that have no reply. */
+  private final List<Call.Data> calls = new ArrayList<>();
+
+  /** How many of them are under way. */
+  private int partSize;
 
   /** Takes {@code first}, and as many data commands from the head of {@code waiting} as fit. */
   PipelineBatch(Call.Data first, Deque<Call> waiting, ConnectionSettings settings) {
-    var calls = new ArrayList<>(List.of(first));
+    boolean isLong = 1 + waiting.size() >= settings.longPipeline();
+    int slot = Slots.of(first.ops().getFirst().key());
+    boolean oneSlot = isWithin(slot, first);
     int ops = first.ops().size();
     long bytes = RequestLimits.bytesOf(first.ops());
-    int slot = Slots.of(first.ops().getFirst().key());
-    boolean mayShare = isWithin(slot, first);
-    while (mayShare && waiting.peekFirst() instanceof Call.Data next && isWithin(slot, next)) {
+    long values = valuesReadBy(first);
+    calls.add(first);
+    while (waiting.peekFirst() instanceof Call.Data next) {
+      oneSlot = oneSlot && isWithin(slot, next);
       ops += next.ops().size();
       bytes += RequestLimits.bytesOf(next.ops());
-      if (ops > settings.batchOps() || bytes > settings.batchBytes()) {
+      values += valuesReadBy(next);
+      boolean mayShare = oneSlot || (isLong && values <= settings.batchValues());
+      if (!mayShare || ops > settings.batchOps() || bytes > settings.batchBytes()) {
         break;
       }
       calls.add(next);
       waiting.removeFirst();
     }
-    parts.add(List.copyOf(calls));
+    partSize = calls.size();
   }
 
   private static boolean isWithin(int slot, Call.Data call) {
     return call.ops().stream().allMatch(op -> Slots.of(op.key()) == slot);
   }
 
+  private static long valuesReadBy(Call.Data call) {
+    return call.ops().stream().filter(Op.Get.class::isInstance).count();
+  }
+
   @Override
   public Command request() {
-    var ops = new ArrayList<Op>();
-    for (Call.Data call : parts.getFirst()) {
-      ops.addAll(call.ops());
+    if (partSize == 1) {
+      return new Command.Run(calls.getFirst().ops());
     }
-    return new Command.Run(List.copyOf(ops));
+    var ops = new ArrayList<Op>();
+    calls.subList(0, partSize).forEach(call -> ops.addAll(call.ops()));
+    return new Command.Batch(List.copyOf(ops));
   }
 
   @Override
   public List<RespReply> take(CommandResult commandResult) {
-    List<Call.Data> part = parts.removeFirst();
     return switch (commandResult) {
-      case CommandResult.Committed(List<OpResult> results) -> replies(part, results);
-      case CommandResult.Declined(int index, OpFailure why) -> cutAtFailure(part, index, why);
-      // A shard may have room for each command, and not for all of them at once.
-      case CommandResult.TryAgain _ when part.size() > 1 -> runSingly(part);
-      default -> Collections.nCopies(part.size(), ResultReplies.unsettled(commandResult));
+      case CommandResult.Committed(List<OpResult> results) ->
+          goOn(replies(results), 2 * partSize);
+      case CommandResult.Declined(int index, OpFailure why) -> cutAtFailure(index, why);
+      case CommandResult.TryAgain _ when partSize > 1 -> goOn(List.of(), 1);
+      default -> goOn(Collections.nCopies(partSize, ResultReplies.unsettled(commandResult)), 1);
     };
   }
 
   @Override
   public boolean goesOn() {
-    return !parts.isEmpty();
+    return !calls.isEmpty();
   }
 
-  private static List<RespReply> replies(List<Call.Data> part, List<OpResult> results) {
-    var replies = new ArrayList<RespReply>(part.size());
+  private List<RespReply> replies(List<OpResult> results) {
+    var replies = new ArrayList<RespReply>(partSize);
     int from = 0;
-    for (Call.Data call : part) {
+    for (Call.Data call : calls.subList(0, partSize)) {
       int to = from + call.ops().size();
       replies.add(call.shape().of(results.subList(from, to)));
       from = to;
@@ -93,28 +106,17 @@ final class PipelineBatch implements ConnectionJob {
    * Only the first command's failure stands. A later one failed in a state that the commands before
    * it would have made, and they did not happen.
    */
-  private List<RespReply> cutAtFailure(List<Call.Data> part, int index, OpFailure why) {
+  private List<RespReply> cutAtFailure(int index, OpFailure why) {
     int failed = 0;
-    for (int ops = part.getFirst().ops().size(); ops <= index; ) {
-      ops += part.get(++failed).ops().size();
+    for (int ops = calls.getFirst().ops().size(); ops <= index; ) {
+      ops += calls.get(++failed).ops().size();
     }
-    if (failed == 0) {
-      runNext(part.subList(1, part.size()));
-      return List.of(ErrorReplies.of(why));
-    }
-    runNext(part.subList(failed, part.size()));
-    runNext(part.subList(0, failed));
-    return List.of();
+    return failed == 0 ? goOn(List.of(ErrorReplies.of(why)), 1) : goOn(List.of(), failed);
   }
 
-  private List<RespReply> runSingly(List<Call.Data> part) {
-    part.reversed().forEach(call -> runNext(List.of(call)));
-    return List.of();
-  }
-
-  private void runNext(List<Call.Data> part) {
-    if (!part.isEmpty()) {
-      parts.addFirst(List.copyOf(part));
-    }
+  private List<RespReply> goOn(List<RespReply> replies, int nextPartSize) {
+    calls.subList(0, replies.size()).clear();
+    partSize = Math.min(nextPartSize, calls.size());
+    return replies;
   }
 }

@@ -1,4 +1,5 @@
 package dev.piecewise.store.server.frontend;
+import dev.piecewise.store.contracts.ops.Op;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -32,7 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real node and front door, before a store in memory that refuses the key "away" and never
- * answers about the key "stuck". It commits a TXN only if that says when it will be stale.
+ * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when it will be stale.
  */
 final class Doorstep implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
@@ -168,12 +169,17 @@ final class Doorstep implements AutoCloseable {
         context.send(request.client(), new Store.Reply(request.tag(), commandResult));
         return;
       }
-      var run = (Command.Run) request.command();
-      if (run.ops().stream().noneMatch(op -> op.key().utf8().equals("stuck"))) {
-        boolean away = run.ops().stream().anyMatch(op -> op.key().utf8().equals("away"));
-        CommandResult commandResult = away ? new CommandResult.TryAgain() : store.run(run.ops());
-        context.send(request.client(), new Store.Reply(request.tag(), commandResult));
+      List<Op> ops =
+          request.command() instanceof Command.Batch batch
+              ? batch.ops()
+              : ((Command.Run) request.command()).ops();
+      List<String> keys = ops.stream().map(op -> op.key().utf8()).toList();
+      if (keys.contains("stuck") && request.command() instanceof Command.Run) {
+        return;
       }
+      boolean refused = keys.contains("away") || keys.contains("stuck");
+      CommandResult commandResult = refused ? new CommandResult.TryAgain() : store.run(ops);
+      context.send(request.client(), new Store.Reply(request.tag(), commandResult));
     }
   }
 }

@@ -87,6 +87,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
         switch (request.command()) {
           case Command.Scan _, Command.CountKeys _, Command.Flush _ ->
               new Sweeping(request.command(), keys, List.of());
+          case Command.Batch(var ops) -> new Waiting(new Command.Run(ops));
           case Command.Run _, RunOnce _, Command.Status _ -> new Waiting(request.command());
         };
     String name = "%s #%d at %s".formatted(caller.client(), caller.tag(), caller.coordinator());
