@@ -1,5 +1,4 @@
 package dev.piecewise.store.coordinator;
-import java.util.function.Predicate;
 
 import dev.piecewise.machine.Ref;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The requests that wait for room under one {@link ConcurrencyLimit}. Clients take turns, so one

@@ -78,8 +78,7 @@ final class PipelineBatch implements ConnectionJob {
   @Override
   public List<RespReply> take(CommandResult commandResult) {
     return switch (commandResult) {
-      case CommandResult.Committed(List<OpResult> results) ->
-          goOn(replies(results), 2 * partSize);
+      case CommandResult.Committed(List<OpResult> results) -> goOn(replies(results), 2 * partSize);
       case CommandResult.Declined(int index, OpFailure why) -> cutAtFailure(index, why);
       case CommandResult.TryAgain _ when partSize > 1 -> goOn(List.of(), 1);
       default -> goOn(Collections.nCopies(partSize, ResultReplies.unsettled(commandResult)), 1);

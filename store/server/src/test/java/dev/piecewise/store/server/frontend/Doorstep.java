@@ -1,5 +1,4 @@
 package dev.piecewise.store.server.frontend;
-import dev.piecewise.store.contracts.ops.Op;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -11,6 +10,7 @@ import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
@@ -33,7 +33,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real node and front door, before a store in memory that refuses the key "away" and never
- * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when it will be stale.
+ * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when
+ * it will be stale.
  */
 final class Doorstep implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
