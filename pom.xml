@@ -31,11 +31,14 @@
     <module>testing/system-tests</module>
     <module>testing/fuzz</module>
     <module>testing/mutants</module>
+    <module>testing/runner</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Tests with this tag run only under "piecewise test" with its option for long ones. -->
+    <excludedGroups>long</excludedGroups>
   </properties>
 
   <dependencyManagement>

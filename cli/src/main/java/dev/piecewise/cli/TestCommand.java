@@ -3,10 +3,10 @@ package dev.piecewise.cli;
 import dev.piecewise.store.admin.Exit;
 import picocli.CommandLine.Command;
 
-/** Only the help text: the launcher script runs the tests itself, through Maven. */
+/** Only the help text: the launcher script starts the runner, which is a module of its own. */
 @Command(
     name = "test",
-    description = "Builds from scratch and runs the whole test suite. Arguments go to Maven.")
+    description = "Runs the tests, or those that are named.")
 final class TestCommand implements Runnable {
   @Override
   public void run() {

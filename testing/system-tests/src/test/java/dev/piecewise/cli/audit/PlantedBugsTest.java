@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -22,14 +22,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The audit convicts a cluster with a bug against each of the four promises, on what its clients
  * saw. Whether a fault draws a bug out is a matter of chance, so each gets several.
  *
- * <p>It is off since it takes 5 minutes. Turn it on with {@code -Daudit.planted=true} after a
+ * <p>It is off since it takes 5 minutes. Turn it on with {@code piecewise test --long} after a
  * change to the audit, to see that it can still fail. In journal/audit-runs.md it caught all five
  * bugs.
  */
-@EnabledIfSystemProperty(
-    named = "audit.planted",
-    matches = "true",
-    disabledReason = "takes 5 minutes")
+@Tag("long")
 class PlantedBugsTest {
   @TempDir Path dir;
 

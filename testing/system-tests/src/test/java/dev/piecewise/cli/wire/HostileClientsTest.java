@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -153,11 +153,11 @@ class HostileClientsTest {
 
   /**
    * Shows that small requests for large values do not run a node out of memory. It is off since it
-   * is sized for heaps of 2 GiB. Turn it on with {@code -Dpiecewise.heavy=true} after a change to
+   * is sized for heaps of 2 GiB. Turn it on with {@code piecewise test --long} after a change to
    * how values are loaded or counted. There is no gain to measure. See journal/large-values.md.
    */
   @Test
-  @EnabledIfSystemProperty(named = "piecewise.heavy", matches = "true", disabledReason = "2 GiB")
+  @Tag("long")
   void smallRequestsThatNameAHeapOfLargeValuesAreAnswered() throws Exception {
     List<String> keys =
         IntStream.range(0, 700).mapToObj(key -> (key < 500 ? "{one}" : "any") + key).toList();

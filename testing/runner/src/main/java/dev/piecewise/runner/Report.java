@@ -1,0 +1,109 @@
+package dev.piecewise.runner;
+
+import dev.piecewise.runner.Outcome.Verdict;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Says how a run goes, on the terminal and in its folder. */
+final class Report {
+  private static final int LINES_OF_A_FAILURE = 25;
+  private static final int SLOWEST = 10;
+
+  private final PrintWriter out;
+  private final Path folder;
+  private final boolean skipsFail;
+  private final long began = System.nanoTime();
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private final Map<String, Cost> costs = new HashMap<>();
+
+  Report(PrintWriter out, Path folder, boolean skipsFail) {
+    this.out = out;
+    this.folder = folder;
+    this.skipsFail = skipsFail;
+  }
+
+  void say(String line) {
+    out.println(line);
+    out.flush();
+    try {
+      Files.writeString(
+          folder.resolve("summary.txt"),
+          line + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  String clock() {
+    long seconds = (System.nanoTime() - began) / 1_000_000_000;
+    return String.format(Locale.ROOT, "%2d:%02d", seconds / 60, seconds % 60);
+  }
+
+  void add(List<Outcome> news, Path log) {
+    String lastDetail = "";
+    for (Outcome outcome : news) {
+      outcomes.add(outcome);
+      if (outcome.verdict() != Verdict.PASSED) {
+        say("%s %s %s (%s)".formatted(clock(), outcome.verdict(), outcome.name(), log.getFileName()));
+        if (!outcome.detail().equals(lastDetail)) {
+          outcome
+              .detail()
+              .lines()
+              .filter(line -> !line.matches("\\s+at (org\\.junit|java\\.base).*"))
+              .limit(LINES_OF_A_FAILURE)
+              .forEach(line -> say("      | " + line.substring(0, Math.min(line.length(), 300))));
+        }
+        lastDetail = outcome.detail();
+      }
+    }
+  }
+
+  /** Writes the times after each job, so that a run that is cut short leaves them too. */
+  void add(Map<Case, Cost> measured) throws IOException {
+    measured.forEach(
+        (test, cost) ->
+            costs.merge(test.name(), cost, (one, other) -> one.then(other).sharedBy(2)));
+    new Times(costs).write(folder.resolve("times.txt"));
+  }
+
+  /** Returns whether the run has passed. */
+  boolean conclude() {
+    say("\nThe slowest:");
+    costs.entrySet().stream()
+        .sorted(Comparator.comparingDouble(entry -> -entry.getValue().seconds()))
+        .limit(SLOWEST)
+        .forEach(entry -> say("%6.0f s  %s".formatted(entry.getValue().seconds(), entry.getKey())));
+    say("");
+    for (Verdict verdict : List.of(Verdict.values()).reversed()) {
+      if (verdict != Verdict.PASSED) {
+        outcomes.stream()
+            .filter(outcome -> outcome.verdict() == verdict)
+            .forEach(outcome -> say(verdict + " " + outcome.name()));
+      }
+    }
+    long skipped = count(Verdict.SKIPPED);
+    if (skipped > 0) {
+      say(skipped + " skipped" + (skipsFail ? ", which counts as failing in CI." : "."));
+    }
+    long failed = count(Verdict.FAILED) + (skipsFail ? skipped : 0);
+    say("The tests took " + clock().strip() + ". Logs and times are in " + folder + ".");
+    say(count(Verdict.PASSED) + " passed, " + failed + " failed");
+    return failed == 0;
+  }
+
+  private long count(Verdict verdict) {
+    return outcomes.stream().filter(outcome -> outcome.verdict() == verdict).count();
+  }
+}
