@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
 
 /** Finds all that there is to run: JUnit's tests, the checks of the sources, the known issues. */
@@ -56,9 +57,23 @@ record Discovery(Path root, Sandbox sandbox, Path scratch) {
           "the tests of %s could not be listed:\n%s"
               .formatted(listing.module().name(), Files.readString(listing.log())));
     }
-    return Files.readAllLines(listing.list()).stream()
-        .<Case>map(line -> new Case.Test(listing.module(), Found.parse(line)))
-        .toList();
+    List<Found> found = Files.readAllLines(listing.list()).stream().map(Found::parse).toList();
+    requireEveryTestClass(listing.module(), found);
+    return found.stream().<Case>map(test -> new Case.Test(listing.module(), test)).toList();
+  }
+
+  /** The sources are a second witness, so that no fault in the listing can drop a class. */
+  private static void requireEveryTestClass(MavenModule module, List<Found> found)
+      throws IOException {
+    try (Stream<Path> files = Files.walk(module.folder().resolve("src/test/java"))) {
+      for (Path file : files.filter(it -> it.toString().endsWith("Test.java")).toList()) {
+        String name = file.getFileName().toString().replace(".java", "");
+        if (found.stream().noneMatch(test -> test.owner().equals(name))
+            && !Files.readString(file).contains("abstract class " + name)) {
+          throw new IOException("JUnit finds no test in " + file + ".");
+        }
+      }
+    }
   }
 
   private List<Case> knownIssues() throws IOException {

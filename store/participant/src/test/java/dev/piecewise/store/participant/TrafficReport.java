@@ -8,14 +8,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Prints the tables of journal/held-answers.md, in virtual time. It takes minutes, so the suite
- * leaves it out: {@code mvn -q -pl store/participant -am test -Dtest=TrafficReport}. The properties
+ * leaves it out: {@code mvn -q -pl store/participant -am test -Dtest=TrafficReport -DexcludedGroups=}. The properties
  * {@code mix} (a regular expression), {@code rounds} and {@code seeds} choose the rows, and {@code
  * link} is in microseconds.
  */
+@Tag("long")
 class TrafficReport {
   private static final int SHARDS = 256;
   private static final int SECONDS = 4;

@@ -13,6 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Optional;
+import java.lang.reflect.Method;
+import org.junit.platform.engine.support.descriptor.ClassSource;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,8 +69,9 @@ public final class Lister {
     System.exit(0);
   }
 
+  /** A parameterized class has no children until it runs, so it counts as one method. */
   private static Stream<TestIdentifier> methodsUnder(TestIdentifier node, TestPlan plan) {
-    return node.getSource().orElse(null) instanceof MethodSource
+    return node.getParentId().isPresent() && plan.getChildren(node).isEmpty()
         ? Stream.of(node)
         : plan.getChildren(node).stream().flatMap(child -> methodsUnder(child, plan));
   }
@@ -75,20 +79,28 @@ public final class Lister {
   private static Found found(TestIdentifier method, String id, String label) {
     return new Found(
         id,
-        sourceOf(method).getJavaClass().getNestHost().getSimpleName(),
-        sourceOf(method).getMethodName(),
+        classOf(method).getNestHost().getSimpleName(),
+        javaMethod(method).map(Method::getName).orElse("all"),
         label,
         sharesState(method),
         method.getTags().contains(TestTag.create(Found.LONG)));
   }
 
-  private static MethodSource sourceOf(TestIdentifier method) {
-    return (MethodSource) method.getSource().orElseThrow();
+  private static Optional<Method> javaMethod(TestIdentifier method) {
+    return method.getSource().orElseThrow() instanceof MethodSource source
+        ? Optional.of(source.getJavaMethod())
+        : Optional.empty();
+  }
+
+  private static Class<?> classOf(TestIdentifier method) {
+    return method.getSource().orElseThrow() instanceof MethodSource source
+        ? source.getJavaClass()
+        : ((ClassSource) method.getSource().orElseThrow()).getJavaClass();
   }
 
   private static Stream<Class<?>> classesAround(TestIdentifier method) {
     return Stream.<Class<?>>iterate(
-        sourceOf(method).getJavaClass(), type -> type != null, Class::getEnclosingClass);
+        classOf(method), type -> type != null, Class::getEnclosingClass);
   }
 
   private static boolean sharesState(TestIdentifier method) {
@@ -104,8 +116,9 @@ public final class Lister {
   /** A factory's cases may depend on the set-up that is skipped here. */
   private static boolean canListCases(TestIdentifier method) {
     return method.isContainer()
+        && javaMethod(method).isPresent()
         && !sharesState(method)
-        && !(isAnnotated(sourceOf(method).getJavaMethod(), TestFactory.class)
+        && !(isAnnotated(javaMethod(method), TestFactory.class)
             && classesAround(method).anyMatch(type -> has(type, BeforeEach.class)));
   }
 
