@@ -4,9 +4,7 @@ import dev.piecewise.store.admin.Exit;
 import picocli.CommandLine.Command;
 
 /** Only the help text: the launcher script starts the runner, which is a module of its own. */
-@Command(
-    name = "test",
-    description = "Runs the tests, or those that are named.")
+@Command(name = "test", description = "Runs the tests, or those that are named.")
 final class TestCommand implements Runnable {
   @Override
   public void run() {

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Finds all that there is to run: JUnit's tests, the checks of the sources, the known issues. */
 record Discovery(Path root, Sandbox sandbox, Path scratch) {
@@ -44,7 +44,10 @@ record Discovery(Path root, Sandbox sandbox, Path scratch) {
     List<String> options = List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + scratch);
     ProcessBuilder builder =
         sandbox.builder(
-            module.java(options, Lister.class, module.testClasses(), list), List.of(), false, false);
+            module.java(options, Lister.class, module.testClasses(), list),
+            List.of(),
+            false,
+            false);
     builder.environment().putAll(module.environment());
     builder.directory(module.folder().toFile()).redirectOutput(log.toFile());
     return new Listing(module, builder.start(), list, log);

@@ -12,6 +12,7 @@ record Job(List<Case> cases, Needs needs, Cost cost) {
   }
 
   String name() {
-    return cases.getFirst().name() + (cases.size() > 1 ? " and " + (cases.size() - 1) + " more" : "");
+    return cases.getFirst().name()
+        + (cases.size() > 1 ? " and " + (cases.size() - 1) + " more" : "");
   }
 }

@@ -45,7 +45,8 @@ final class Ledger {
         && splitMethods.contains(test.methodName())
         && !test.found().label().isEmpty()
         && !test.found().label().equals(event.label())) {
-      String detail = "Its place was taken by %s. Give the cases the same order and names each time.";
+      String detail =
+          "Its place was taken by %s. Give the cases the same order and names each time.";
       return List.of(new Outcome(test.name(), Verdict.FAILED, detail.formatted(event.label())));
     }
     String name = isItself ? test.name() : test.name() + "[" + event.label() + "]";

@@ -56,7 +56,9 @@ final class Report {
     for (Outcome outcome : news) {
       outcomes.add(outcome);
       if (outcome.verdict() != Verdict.PASSED) {
-        say("%s %s %s (%s)".formatted(clock(), outcome.verdict(), outcome.name(), log.getFileName()));
+        say(
+            "%s %s %s (%s)"
+                .formatted(clock(), outcome.verdict(), outcome.name(), log.getFileName()));
         if (!outcome.detail().equals(lastDetail)) {
           outcome
               .detail()

@@ -31,8 +31,7 @@ record RunFolders(Path logs, Path scratch) {
   }
 
   static Path createScratch() throws IOException {
-    return Files.createTempDirectory(
-        Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp")), "pw");
+    return Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp")), "pw");
   }
 
   Path log(int number, Job job) {

@@ -25,10 +25,14 @@ public final class Runner implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "Only the tests whose names contain one of these, such as store/table/ or RecoverTest.")
+      description =
+          "Only the tests whose names contain one of these, such as store/table/ or RecoverTest.")
   private List<String> names = List.of();
 
-  @Option(names = "--except", paramLabel = "NAME", description = "Not the tests whose names contain this.")
+  @Option(
+      names = "--except",
+      paramLabel = "NAME",
+      description = "Not the tests whose names contain this.")
   private List<String> exceptions = List.of();
 
   @Option(names = "--quick", description = "Only the short tests.")
@@ -45,10 +49,14 @@ public final class Runner implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "RUN",
       fallbackValue = "",
-      description = "Renew the table of times from a run's folder, by default the last, and run none.")
+      description =
+          "Renew the table of times from a run's folder, by default the last, and run none.")
   private String keepTimesOf;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
   private boolean help;
 
   private final Path root = Path.of(System.getProperty("piecewise.root"));

@@ -170,7 +170,9 @@ final class RunningJob {
     List<String> lines = new String(Files.readAllBytes(places.log()), UTF_8).lines().toList();
     String lastLine = lines.isEmpty() ? "" : lines.getLast();
     String ending =
-        (stopped ? "It was stopped after %.0f s.".formatted(seconds()) : "The exit code was " + code + ".")
+        (stopped
+                ? "It was stopped after %.0f s.".formatted(seconds())
+                : "The exit code was " + code + ".")
             + "\n"
             + String.join("\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()));
     String name = slot.job().name();

@@ -68,7 +68,9 @@ final class Scheduler {
       return (cores + 2) / CORES_FOR_A_BATCH_JOB_BESIDE_OTHERS;
     }
     int taken = others.isEmpty() ? reservedByOthers() : Needs.OF_A_CLUSTER.cores() + 1;
-    return (int) Math.max(others.isEmpty() ? 1 : 0, Math.round((cores - taken * 0.7) / CORES_FOR_A_BATCH_JOB));
+    return (int)
+        Math.max(
+            others.isEmpty() ? 1 : 0, Math.round((cores - taken * 0.7) / CORES_FOR_A_BATCH_JOB));
   }
 
   private int reservedByOthers() {

@@ -64,7 +64,8 @@ record Times(Map<String, Cost> byName) {
     }
     costs.forEach(
         (test, cost) ->
-            test.keys().forEach(key -> groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(cost)));
+            test.keys()
+                .forEach(key -> groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(cost)));
     var renewed = new HashMap<String, Cost>();
     for (Case test : costs.keySet()) {
       String key =

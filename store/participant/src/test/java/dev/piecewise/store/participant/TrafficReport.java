@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Prints the tables of journal/held-answers.md, in virtual time. It takes minutes, so the suite
- * leaves it out: {@code mvn -q -pl store/participant -am test -Dtest=TrafficReport -DexcludedGroups=}. The properties
- * {@code mix} (a regular expression), {@code rounds} and {@code seeds} choose the rows, and {@code
- * link} is in microseconds.
+ * leaves it out: {@code mvn -q -pl store/participant -am test -Dtest=TrafficReport
+ * -DexcludedGroups=}. The properties {@code mix} (a regular expression), {@code rounds} and {@code
+ * seeds} choose the rows, and {@code link} is in microseconds.
  */
 @Tag("long")
 class TrafficReport {
