@@ -20,7 +20,7 @@ final class Forecast {
   /** Shows the observer what runs during each step. */
   static double seconds(Machine machine, List<Job> jobs, Consumer<List<Slot>> observer) {
     var scheduler = new Scheduler(machine, jobs);
-    Map<Slot, Double> left = new IdentityHashMap<>();
+    var left = new IdentityHashMap<Slot, Double>();
     double now = 0;
     while (!scheduler.isDone()) {
       for (var slot = scheduler.next(); slot.isPresent(); slot = scheduler.next()) {
