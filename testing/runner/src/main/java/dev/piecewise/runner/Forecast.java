@@ -3,7 +3,6 @@ package dev.piecewise.runner;
 import dev.piecewise.runner.Scheduler.Slot;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs the scheduler in simulated time, with each job taking what the table says. */
