@@ -57,7 +57,7 @@ public final class Runner implements Callable<Integer> {
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
-  private boolean help;
+  boolean help;
 
   private final Path root = Path.of(System.getProperty("piecewise.root"));
 
