@@ -620,3 +620,13 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 |---|---|
 | `staysFixed` matches steps by the fields that both sides have | The planted bug must still break the trace's promise, and the sound code nothing |
 | `OldBugsTest` runs `replay --update` on a copy of each trace | It now also demands that the result replays exactly. `staysFixed` demands of the same 36 bugs that the stored file catches them with no update |
+
+# Stock clients: K1 and B185
+
+| Change | Why it is as strict |
+|---|---|
+| `RespServerTest`, `SheddingTest`, `HostileClientsTest`, `NodeMemoryTest`, the audit's sample histories and the marks of the connection's checks expect `-REFUSED` for plain commands | Only the word changed. The pacing checks now demand both words, and the audit takes only the word that fits the verb for a refusal |
+| Two tests of `RespServerTest` on when `-TRYAGAIN` is bare are replaced | The new ones demand that no plain command gets that word at all, and that a `TXN` always gets it bare |
+| The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
+| `TINY` has two more settings | They let the connection's checks merge across slots |
+| The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |

@@ -60,7 +60,7 @@ class Operator(Client):
         return super().many([["AUTH", "operator", hmac.new(SECRET, b"operator", "sha256").hexdigest()], *commands])[1:]
 
 
-def unsure(reply): return isinstance(reply, str) and reply.startswith(("!", "-TRYAGAIN", "-INDOUBT"))
+def unsure(reply): return isinstance(reply, str) and reply.startswith(("!", "-REFUSED", "-TRYAGAIN", "-INDOUBT"))
 
 
 class Cluster:

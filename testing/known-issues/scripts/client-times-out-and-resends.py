@@ -10,7 +10,7 @@ others = [it for it in range(3) if it != node]
 for it in others: pause(c, it)
 threading.Timer(3.5, lambda: [resume(c, it) for it in others]).start()
 client = Client(node, 30 if mode("bug") == "control" else 3)
-while (reply := client.call("INCR", "k")).startswith(("!", "-TRYAGAIN")): pass
+while (reply := client.call("INCR", "k")).startswith(("!", "-REFUSED")): pass
 count = insist(node, "GET", "k")
 need(not unsure(count), "reading the counter")
 finish(int(int(count) > 1), "one INCR was answered", reply, "and has made the counter", count)

@@ -10,7 +10,7 @@ def write(node):
     while (began := now()) < end:
         reply = client.call("MSET", *[word for key in random.sample(range(20), 5) for word in ("k%d" % key, 1)])
         if reply == "OK": done.append(reply)
-        elif reply.startswith("-TRYAGAIN") and now() - began < 4: early.append(reply)
+        elif reply.startswith("-REFUSED") and now() - began < 4: early.append(reply)
         if reply != "OK": time.sleep(.1)
 clients = [threading.Thread(target=write, args=(it % 3,)) for it in range(8 if mode("bug") == "control" else 200)]
 for it in clients: it.start()

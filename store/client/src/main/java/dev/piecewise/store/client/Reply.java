@@ -7,7 +7,7 @@ public sealed interface Reply {
   /** A line such as {@code +OK}. */
   record Status(String text) implements Reply {}
 
-  /** A line such as {@code -TRYAGAIN busy}. */
+  /** A line such as {@code -ERR syntax error}. */
   record Failure(String text) implements Reply {}
 
   record Numeral(long value) implements Reply {}
@@ -20,12 +20,12 @@ public sealed interface Reply {
 
   /** Whether the service promises that the request had no effect, and never will. */
   default boolean refuses() {
-    return this instanceof Failure(String text) && text.startsWith("TRYAGAIN");
+    return this instanceof Failure(String text)
+        && (text.startsWith("REFUSED") || text.startsWith("TRYAGAIN"));
   }
 
   /** Whether the service gave no outcome, and asks for the request again. */
   default boolean asksAgain() {
-    return this instanceof Failure(String text)
-        && (text.startsWith("TRYAGAIN") || text.startsWith("INDOUBT"));
+    return refuses() || (this instanceof Failure(String text) && text.startsWith("INDOUBT"));
   }
 }

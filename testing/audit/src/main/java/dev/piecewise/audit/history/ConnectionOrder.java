@@ -95,10 +95,7 @@ final class ConnectionOrder {
     private void other(Exchange exchange) {
       requireAllBefore(notBefore.get(exchange));
       Transaction done = doneBy.get(exchange);
-      if (done == null
-          && !overlapping.isEmpty()
-          && !exchange.inDoubt()
-          && !exchange.says("TRYAGAIN")) {
+      if (done == null && !overlapping.isEmpty() && !exchange.inDoubt() && !exchange.isRefused()) {
         // A command with no steps, such as WATCH, still keeps its neighbours apart.
         done =
             new Transaction(

@@ -38,6 +38,11 @@ public record Exchange(
     return !says("QUEUED") && !verb().equals("MULTI") && !verb().equals("UNWATCH");
   }
 
+  /** Whether it had no effect and never will. Only the word that fits its verb says so. */
+  public boolean isRefused() {
+    return says(verb().startsWith("TXN") ? "TRYAGAIN" : "REFUSED");
+  }
+
   /** Whether the client was left not knowing if the command took effect. */
   public boolean inDoubt() {
     return reply == null || says("INDOUBT");

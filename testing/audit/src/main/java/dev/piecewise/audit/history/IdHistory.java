@@ -51,7 +51,7 @@ final class IdHistory {
     exchanges.forEach(this::judge);
     List<Exchange> chances =
         exchanges.stream()
-            .filter(each -> isOriginal(each) && !each.says("TRYAGAIN") && !isUntimely(each))
+            .filter(each -> isOriginal(each) && !each.isRefused() && !isUntimely(each))
             .toList();
     long firstChanceNanos = chances.isEmpty() ? Exchange.NEVER : chances.getFirst().sentNanos();
     if (decision != null && decision.answeredNanos() < firstChanceNanos) {

@@ -48,7 +48,7 @@ final class RegisterChecker {
 
   void add(Exchange exchange) {
     List<String> keys = exchange.arguments();
-    if (exchange.says("TRYAGAIN")) {
+    if (exchange.isRefused()) {
       return;
     }
     if (!exchange.verb().equals("MGET")) {

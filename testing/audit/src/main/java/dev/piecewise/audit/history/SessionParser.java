@@ -39,7 +39,7 @@ final class SessionParser {
     evidence.add(exchange);
     switch (exchange.verb()) {
       case "WATCH" -> {
-        expect(exchange.says("OK") || exchange.says("TRYAGAIN") || exchange.inDoubt());
+        expect(exchange.says("OK") || exchange.isRefused() || exchange.inDoubt());
         watches.add(exchange);
       }
       case "MULTI" -> {
@@ -143,7 +143,7 @@ final class SessionParser {
     if (exchange.inDoubt()) {
       return Fate.UNKNOWN;
     }
-    return exchange.says("TRYAGAIN") ? Fate.REFUSED : Fate.HAPPENED;
+    return exchange.isRefused() ? Fate.REFUSED : Fate.HAPPENED;
   }
 
   private void add(Fate fate, Exchange last, List<Step> steps, List<Exchange> shown) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param hottest the requests that touch any of the ten hottest accounts
  * @param worstOfHottest the same for just one of the ten: that with the highest p99
  * @param windows all requests, by the 10-second window in which they were due
- * @param refusals for each TRYAGAIN, the time since its request was sent
+ * @param refusals for each refusal, the time since its request was sent
  * @param timeline the same run, second by second
  * @param ticks the same in finer steps
  */
@@ -46,7 +46,7 @@ public record LoadStatistics(
    * One second of a run.
    *
    * @param committed the transfers that were acknowledged in it
-   * @param refusals the TRYAGAIN replies that came in it
+   * @param refusals the refusals that came in it
    * @param lost of the requests that were due in it, those that had no answer in the end
    * @param p99Ms of those that had one
    */

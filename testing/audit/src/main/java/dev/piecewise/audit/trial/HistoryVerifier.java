@@ -116,14 +116,14 @@ final class HistoryVerifier {
       if (!each.isOperation()) {
         continue;
       }
-      boolean hasOutcome = !each.inDoubt() && !each.says("TRYAGAIN");
+      boolean hasOutcome = !each.inDoubt() && !each.isRefused();
       if (each.sentNanos() > loadEndNanos) {
         readBack += hasOutcome ? 1 : 0;
         continue;
       }
       replies.merge(each.verb() + " " + gist(each), 1L, Long::sum);
       answered += hasOutcome ? 1 : 0;
-      refused += each.says("TRYAGAIN") ? 1 : 0;
+      refused += each.isRefused() ? 1 : 0;
       inDoubt += each.inDoubt() ? 1 : 0;
       long endNanos = each.reply() == null ? each.sentNanos() : each.answeredNanos();
       timeline.add(endNanos, endNanos - each.sentNanos(), hasOutcome);

@@ -67,7 +67,7 @@ class ConditionAnomaliesTest {
     shows(
         WRONG_REPLY,
         """
-        1 1-2 WATCH x = -TRYAGAIN
+        1 1-2 WATCH x = -REFUSED
         1 3-4 SET x a,; = [+OK]
         """);
   }

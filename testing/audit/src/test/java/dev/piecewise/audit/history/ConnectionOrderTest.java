@@ -55,7 +55,7 @@ class ConnectionOrderTest {
         2 1-9 APPEND x a,; APPEND y b, = [:2 :2]
         1 1-9 GET x = a,
         1 2-9 TXN t IFEQ x a, SET z c, = -INDOUBT
-        1 3-9 GET x = -TRYAGAIN
+        1 3-9 GET x = -REFUSED
         1 4-9 GET x = nil
         """);
   }

@@ -206,7 +206,7 @@ class ListAnomaliesTest {
     shows(
         REFUSED_WRITE,
         """
-        1 1-2 APPEND x a, = -TRYAGAIN
+        1 1-2 APPEND x a, = -REFUSED
         2 3-4 GET x = a,
         """);
     shows(

@@ -56,7 +56,7 @@ class SlateAnomaliesTest {
         WRONG_VALUE,
         WRITTEN
             + """
-            1 3-4 MSET slate:a w slate:b w = -TRYAGAIN
+            1 3-4 MSET slate:a w slate:b w = -REFUSED
             2 5-6 MGET slate:a slate:b = [w w]
             """);
   }

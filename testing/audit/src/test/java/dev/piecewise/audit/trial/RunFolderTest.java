@@ -45,7 +45,7 @@ class RunFolderTest {
 
   @Test
   void refusalsAndSilenceAreNoPass() throws Exception {
-    saveRound(0, "[1,0,10,[\"GET\",\"x\"],20,\"-TRYAGAIN\"]\n[1,0,30,[\"GET\",\"x\"]]\n");
+    saveRound(0, "[1,0,10,[\"GET\",\"x\"],20,\"-REFUSED\"]\n[1,0,30,[\"GET\",\"x\"]]\n");
     Report report = saved(List.of()).judge(List.of());
     assertThat(report.verdict()).isEqualTo("inconclusive");
     assertThat(report.operations()).isZero();

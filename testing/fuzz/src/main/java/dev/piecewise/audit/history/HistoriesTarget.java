@@ -37,7 +37,7 @@ public final class HistoriesTarget implements Target {
         [1,0,5,["APPEND","x","a,"],9,2]
         [1,0,10,["MGET","x","y"],12,["$a,",null]]
         [2,1,11,["TXN","t","ADD","a","1"],13,"+COMMITTED"]
-        [2,1,14,["GET","x"],15,"-TRYAGAIN"]
+        [2,1,14,["GET","x"],15,"-REFUSED"]
         [2,1,16,["GET","x"]]
         """);
   }

@@ -168,12 +168,12 @@ class HostileClientsTest {
     String all = String.join(" ", keys);
     assertThat(crowd(30, _ -> "EXISTS " + all)).containsOnly(":700");
     assertThat(crowd(12, _ -> "SCAN 0 COUNT 1000")).containsOnly("*2");
-    assertThat(crowd(30, _ -> "MGET " + all)).isSubsetOf("-ERR", "-TRYAGAIN");
+    assertThat(crowd(30, _ -> "MGET " + all)).isSubsetOf("-ERR", "-REFUSED");
     assertThat(crowd(600, at -> "MGET " + String.join(" ", keys.subList(at, at + 8))))
         .contains("*8")
-        .isSubsetOf("*8", "-TRYAGAIN");
+        .isSubsetOf("*8", "-REFUSED");
     assertThat(crowd(2_000, at -> "APPEND " + keys.get(at % 500) + " v"))
-        .allMatch(reply -> reply.matches(":.*|-TRYAGAIN|-INDOUBT"));
+        .allMatch(reply -> reply.matches(":.*|-REFUSED|-INDOUBT"));
     String tests = keys.stream().map(key -> " IFEQ " + key + " v").collect(Collectors.joining());
     assertThat(crowd(30, at -> "TXN test" + at + tests)).isSubsetOf("+DECLINED", "-TRYAGAIN");
     assertThat(crowd(1, _ -> "DEL " + all)).containsOnly(":700");

@@ -33,7 +33,7 @@ class NodeMemoryTest {
         }
         // A disk that stalls for seconds leaves even a refusal in doubt.
         assertThat(repeatedWhile("INDOUBT", () -> appendToAll(client, keys)))
-            .startsWith("-TRYAGAIN");
+            .startsWith("-REFUSED");
         for (String key : keys) {
           assertThat(settled(() -> client.call("STRLEN", key)))
               .isEqualTo(":" + LARGE.length() + "\r\n");
@@ -49,7 +49,7 @@ class NodeMemoryTest {
   }
 
   private static String settled(Exchange exchange) throws IOException {
-    return repeatedWhile("TRYAGAIN|INDOUBT", exchange);
+    return repeatedWhile("REFUSED|TRYAGAIN|INDOUBT", exchange);
   }
 
   private static String repeatedWhile(String errors, Exchange exchange) throws IOException {

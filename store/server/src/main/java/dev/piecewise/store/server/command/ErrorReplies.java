@@ -6,8 +6,16 @@ import dev.piecewise.store.server.resp.RespReply.Problem;
 
 /** The errors that more than one place gives, in Redis's words where it has any. */
 public final class ErrorReplies {
-  public static final Problem TRY_AGAIN =
-      new Problem("TRYAGAIN the request had no effect; send it again");
+  /** Not TRYAGAIN, on which stock clients resend a command after those that were behind it. */
+  public static final Problem REFUSED =
+      new Problem("REFUSED the request had no effect; send it again");
+
+  /**
+   * The same for TXN and TXN.STATUS, which are safe to resend. If a space followed the word,
+   * go-redis would resend the plain writes of the same pipeline too.
+   */
+  public static final Problem TRY_AGAIN = new Problem("TRYAGAIN");
+
   public static final Problem IN_DOUBT =
       new Problem("INDOUBT the outcome is not known; the request may still take effect");
   public static final Problem SYNTAX = RespReply.error("syntax error");
@@ -24,6 +32,11 @@ public final class ErrorReplies {
       new Problem("EXECABORT Transaction discarded because of previous errors.");
 
   private ErrorReplies() {}
+
+  /** What a call is told if it had no effect, and never will. */
+  public static Problem refusalOf(Call call) {
+    return call instanceof Call.Concurrent ? TRY_AGAIN : REFUSED;
+  }
 
   /** What a data command says when one of its operations is false. */
   public static Problem of(OpFailure why) {

@@ -17,6 +17,7 @@ public final class ResultReplies {
     return switch (commandResult) {
       case CommandResult.Committed _ -> COMMITTED;
       case CommandResult.Declined declined -> new RespReply.Status("DECLINED " + declined.index());
+      case CommandResult.TryAgain _ -> ErrorReplies.TRY_AGAIN;
       case CommandResult.Unknown _ -> new RespReply.Status("UNKNOWN");
       case CommandResult.IdReused _ ->
           new RespReply.Problem("IDREUSED the id belongs to another transaction");
@@ -48,7 +49,7 @@ public final class ResultReplies {
   /** For the two answers that any request may get. */
   public static RespReply unsettled(CommandResult commandResult) {
     return switch (commandResult) {
-      case CommandResult.TryAgain _ -> ErrorReplies.TRY_AGAIN;
+      case CommandResult.TryAgain _ -> ErrorReplies.REFUSED;
       case CommandResult.InDoubt _ -> ErrorReplies.IN_DOUBT;
       default -> throw new UnexpectedInput("an answer fits its request");
     };

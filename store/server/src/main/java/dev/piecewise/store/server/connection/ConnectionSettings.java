@@ -13,7 +13,7 @@ package dev.piecewise.store.server.connection;
  * @param concurrentReads how many requests for reads may be open
  * @param replyBytes after this much of replies, the connection asks the socket for room
  * @param spareGuesses how often other clients may overturn what an EXEC guessed of its MSETNX
- *     commands, before it is answered TRYAGAIN
+ *     commands, before it is refused
  */
 public record ConnectionSettings(
     int batchOps,

@@ -107,7 +107,7 @@ final class ExecJob implements ConnectionJob {
 
   private List<RespReply> guessAgain(int falseIndex) {
     if (guessesLeft == 0) {
-      return List.of(ErrorReplies.TRY_AGAIN);
+      return List.of(ErrorReplies.REFUSED);
     }
     int position = 0;
     int index = falseIndex - watched.size();

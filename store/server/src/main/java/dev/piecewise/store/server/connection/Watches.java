@@ -50,7 +50,7 @@ final class Watches {
     if (refusal != null) {
       return Optional.of(ErrorReplies.aborted(refusal));
     }
-    return unread.isEmpty() ? Optional.empty() : Optional.of(ErrorReplies.TRY_AGAIN);
+    return unread.isEmpty() ? Optional.empty() : Optional.of(ErrorReplies.REFUSED);
   }
 
   /** Conditions that hold only if no watched key was touched. */
@@ -75,7 +75,7 @@ final class Watches {
     @Override
     public List<RespReply> take(CommandResult commandResult) {
       if (!(commandResult instanceof CommandResult.Committed(List<OpResult> results))) {
-        return List.of(ErrorReplies.TRY_AGAIN);
+        return List.of(ErrorReplies.REFUSED);
       }
       for (int index = 0; index < keys.size(); index++) {
         watches.unread.remove(keys.get(index));

@@ -36,10 +36,6 @@ final class ClientSession implements ReplyWriter.Dialogue {
     this.clientRegistry = clientRegistry;
   }
 
-  boolean isGoRedis() {
-    return label(Label.LIBRARY_NAME).startsWith("go-redis");
-  }
-
   boolean isOperator() {
     return user == User.OPERATOR;
   }

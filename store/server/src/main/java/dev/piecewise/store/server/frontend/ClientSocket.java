@@ -1,12 +1,9 @@
 package dev.piecewise.store.server.frontend;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
-import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.resp.ReplyWriter;
@@ -61,16 +58,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** How long the input is still read, and thrown away, after the last reply. */
   private static final int LINGER_SECONDS = 5;
-
-  private static final byte[] REFUSAL =
-      ("-" + ErrorReplies.TRY_AGAIN.text() + "\r\n").getBytes(US_ASCII);
-
-  /**
-   * go-redis sends a whole pipeline again if its first reply is this word and a space, though the
-   * writes behind that one have run. They may not have been parsed yet, so a client that has given
-   * that name never gets the space.
-   */
-  private static final RespReply BARE_REFUSAL = new RespReply.Problem("TRYAGAIN");
 
   private static final RespReply NOT_AN_OPERATOR =
       new RespReply.Problem(
@@ -412,13 +399,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(RespReply respReply, ByteBuf out) {
     limit.replied();
-    int refusals = requestBacklog.answered(respReply);
-    boolean endangersWrites =
-        respReply.equals(ErrorReplies.TRY_AGAIN)
-            && (requestBacklog.hasPlainWrites() || clientSession.isGoRedis());
-    writer.write(endangersWrites ? BARE_REFUSAL : respReply, out);
-    for (int left = refusals; left > 0; left--) {
-      out.writeBytes(REFUSAL);
+    List<RespReply> refusals = requestBacklog.answered(respReply);
+    writer.write(respReply, out);
+    for (RespReply refusal : refusals) {
+      writer.write(refusal, out);
     }
   }
 

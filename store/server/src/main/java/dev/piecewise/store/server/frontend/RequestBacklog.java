@@ -2,6 +2,7 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RequestReader;
@@ -30,8 +31,8 @@ final class RequestBacklog {
     final ParsedRequest request;
     final long bytes;
 
-    /** How many requests came straight after it, and were refused. */
-    int refusalsAfter;
+    /** The replies to the requests that came straight after it, and were refused. */
+    List<RespReply> refusalsAfter = List.of();
 
     Entry(ParsedRequest request, long bytes) {
       this.request = request;
@@ -50,9 +51,6 @@ final class RequestBacklog {
   /** A key that is watched again is kept only once. */
   private final Set<Bytes> watched = new HashSet<>();
 
-  /** How many of the requests may write, and would do so again if they were sent again. */
-  private int plainWrites;
-
   /** The refusals that wait for earlier replies. */
   private int refusals;
 
@@ -65,7 +63,7 @@ final class RequestBacklog {
    * Refuses a TXN or a read if too many requests are unanswered, and returns whether it did.
    * Clients that resend can offer many times what a cluster commits. If all of that were kept until
    * earlier replies had left, the collector's pauses alone would keep the overload going. A refusal
-   * is only a count.
+   * is only a reference.
    */
   boolean shed(ParsedRequest request, int mostUnanswered) {
     if (size() < mostUnanswered
@@ -74,14 +72,17 @@ final class RequestBacklog {
       return false;
     }
     refusals++;
-    (withSocket.isEmpty() ? withConnection : withSocket).getLast().refusalsAfter++;
+    Entry last = (withSocket.isEmpty() ? withConnection : withSocket).getLast();
+    if (last.refusalsAfter.isEmpty()) {
+      last.refusalsAfter = new ArrayList<>();
+    }
+    last.refusalsAfter.add(ErrorReplies.refusalOf(call));
     return true;
   }
 
   void add(ParsedRequest request, long weight) {
     withSocket.add(new Entry(request, weight));
     bytes += weight;
-    plainWrites += isPlainWrite(request) ? 1 : 0;
     wideReads += isWideRead(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
@@ -106,13 +107,12 @@ final class RequestBacklog {
     return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
   }
 
-  /** Notes the reply to the oldest request, and returns how many refusals must follow it. */
-  int answered(RespReply respReply) {
+  /** Notes the reply to the oldest request, and returns the refusals that must follow it. */
+  List<RespReply> answered(RespReply respReply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
-    plainWrites -= isPlainWrite(entry.request) ? 1 : 0;
     wideReads -= isWideRead(entry.request) ? 1 : 0;
-    refusals -= entry.refusalsAfter;
+    refusals -= entry.refusalsAfter.size();
     if (respReply.equals(RespReply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
     } else if (entry.request instanceof Call.Watch(List<Bytes> keys) && !isRefusal(respReply)) {
@@ -126,18 +126,6 @@ final class RequestBacklog {
       watched.clear();
     }
     return entry.refusalsAfter;
-  }
-
-  boolean hasPlainWrites() {
-    return plainWrites > 0;
-  }
-
-  private static boolean isPlainWrite(ParsedRequest request) {
-    return switch (request) {
-      case Call.Data data -> !data.isRead();
-      case Call.SetAllIfAbsent _, Call.Keyspace _ -> true;
-      default -> false;
-    };
   }
 
   private static boolean releases(Call.Control control, RespReply respReply) {

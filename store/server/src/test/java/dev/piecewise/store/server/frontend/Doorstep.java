@@ -32,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A real node and front door, before a store in memory that refuses the key "away" and never
+ * A real node and front door, before a store in memory that refuses the key or id "away" and never
  * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when
  * it will be stale.
  */
@@ -166,7 +166,9 @@ final class Doorstep implements AutoCloseable {
         long leftMillis = once.staleAtMillis() - context.elapsedMillis();
         boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;
         CommandResult commandResult =
-            fresh ? new CommandResult.Committed(List.of()) : new CommandResult.TryAgain();
+            fresh && !once.id().utf8().equals("away")
+                ? new CommandResult.Committed(List.of())
+                : new CommandResult.TryAgain();
         context.send(request.client(), new Store.Reply(request.tag(), commandResult));
         return;
       }

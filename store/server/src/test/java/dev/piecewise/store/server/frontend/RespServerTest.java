@@ -135,27 +135,28 @@ class RespServerTest {
   void aRefusedCommandDoesNotFailItsNeighbours() throws IOException {
     assertThat(client.send("INCR a\r\nINCR away\r\nINCR a\r\n").lines(3))
         .map(line -> line.split(" ", -1)[0])
-        .containsExactly(":1", "-TRYAGAIN", ":2");
+        .containsExactly(":1", "-REFUSED", ":2");
   }
 
   @Test
-  void aRefusalWithAWriteBehindItDoesNotMakeGoRedisRepeatThePipeline() throws IOException {
-    assertThat(client.send("INCR away\r\nINCR a\r\nINCR away\r\nGET b\r\n").lines(4))
-        .containsExactly(
-            "-TRYAGAIN", ":1", "-TRYAGAIN the request had no effect; send it again", "$-1");
+  void noRefusalMakesAStockClientResendAPlainCommand() throws IOException {
+    String pipeline = "INCR away\r\nGET away\r\nWATCH away\r\nMULTI\r\nEXEC\r\n";
+    assertThat(client.send(pipeline + "MSETNX away 1\r\n").lines(6))
+        .filteredOn(line -> !line.equals("+OK"))
+        .hasSize(5)
+        .containsOnly("-REFUSED the request had no effect; send it again");
   }
 
   @Test
-  void norDoesOneBeforeTheRestOfItsPipelineHasArrived() throws IOException {
-    assertThat(client.send("CLIENT SETINFO LIB-NAME go-redis(,go1)\r\nINCR away\r\n").lines(2))
-        .containsExactly("+OK", "-TRYAGAIN");
+  void norDoesThatOfATxnMakeGoRedisRepeatItsPipeline() throws IOException {
+    assertThat(client.send("TXN away DEL k\r\n").lines(1)).containsExactly("-TRYAGAIN");
   }
 
   @Test
   void aRefusedCommandDoesNotFailItsNeighboursInOneSlot() throws IOException {
     assertThat(doorstep.connectWith("INCR {away}a\r\nINCR away\r\nINCR {away}a\r\n").lines(3))
         .map(line -> line.split(" ", -1)[0])
-        .containsExactly(":1", "-TRYAGAIN", ":2");
+        .containsExactly(":1", "-REFUSED", ":2");
   }
 
   @Test

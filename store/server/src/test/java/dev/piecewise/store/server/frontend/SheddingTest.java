@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A socket whose coordinator advises it to keep few requests. Its connection is played by hand. */
 class SheddingTest {
   private static final String TXN = "TXN id ADD a 1\r\n";
-  private static final String REFUSED = "-TRYAGAIN";
+  private static final String TRY_AGAIN = "-TRYAGAIN";
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Call> passedOn = new ArrayList<>();
@@ -53,14 +53,14 @@ class SheddingTest {
     answer("first");
     assertThat(replies()).containsExactly("+first");
     answer("second");
-    assertThat(replies()).containsExactly("+second", REFUSED, REFUSED);
+    assertThat(replies()).containsExactly("+second", TRY_AGAIN, "-REFUSED");
     // A socket that has refused rests, and is not read until that is over.
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
     channel.runScheduledPendingTasks();
     send(TXN);
     answer("third");
     answer("fourth");
-    assertThat(replies()).containsExactly("+third", REFUSED, "+fourth");
+    assertThat(replies()).containsExactly("+third", TRY_AGAIN, "+fourth");
   }
 
   @Test

@@ -203,7 +203,7 @@ public final class ConnectionChecks implements Suite {
                 "multi.pipelined", List.of(Habits.of(5, 2, CONTROL_WORDS), Habits.of(0, 0)), small)
             .reachesMark("reply EXECABORT", "reply array", "reply touched"),
         refinement("watch", WATCHES, small)
-            .reachesMark("reply touched", "reply array", "reply TRYAGAIN"),
+            .reachesMark("reply touched", "reply array", "reply REFUSED"),
         refinement("msetnx", GUESSES, small)
             .reachesMark("went on after a decline", "reply EXECABORT", "reply array"),
         refinement("txn", TRANSACTIONS, small)
@@ -243,7 +243,7 @@ public final class ConnectionChecks implements Suite {
                 .and(ConnectionPieces.anyClients(COORDINATORS, habits))
                 .watchedBy("the connection paces itself", () -> new BackpressureMonitor(0, TINY)))
         .faults(FAULTS)
-        .reachesMark("asked for room", "reply TRYAGAIN")
+        .reachesMark("asked for room", "reply REFUSED", "reply TRYAGAIN")
         .search(search);
   }
 

@@ -98,7 +98,7 @@ public final class AnySocket implements Machine<SocketProtocol.Output>, Spontane
   /** A word for each sort of reply, so that a check can demand to have seen it. */
   private static String kind(RespReply respReply) {
     return switch (respReply) {
-      case RespReply.Problem(String text) -> text.substring(0, text.indexOf(' '));
+      case RespReply.Problem(String text) -> text.split(" ", 2)[0];
       case RespReply.Status(String text) -> text;
       case RespReply.Null.ARRAY -> "touched";
       case RespReply.Array _ -> "array";

@@ -59,7 +59,9 @@ public final class BackpressureMonitor implements Monitor {
       Require.that(unreadBytes < settings.replyBytes(), "no request while the socket lacks room");
       openIsExclusive = exclusive;
     } else if (message instanceof SocketProtocol.Replied(RespReply respReply)) {
-      Require.that(mayRefuse || !respReply.equals(ErrorReplies.TRY_AGAIN), "TRYAGAIN has a cause");
+      boolean refuses =
+          respReply.equals(ErrorReplies.REFUSED) || respReply.equals(ErrorReplies.TRY_AGAIN);
+      Require.that(mayRefuse || !refuses, "a refusal has a cause");
       unreadBytes = Math.min(settings.replyBytes(), unreadBytes + RespReply.weight(respReply));
     }
   }

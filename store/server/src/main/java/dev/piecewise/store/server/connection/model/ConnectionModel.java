@@ -25,8 +25,8 @@ import java.util.TreeMap;
  * What clients are promised, behind every connection's address. Each call takes effect in one step,
  * between when it is sent and when it is answered. One client's calls do so in order, except that a
  * TXN call may pass earlier TXN calls and reads, and a read may pass those of them that share no
- * key with it. TRYAGAIN means no effect; INDOUBT, or a crash, means that the step may come at any
- * later time.
+ * key with it. REFUSED, or TRYAGAIN for a TXN call, means no effect; INDOUBT, or a crash, means
+ * that the step may come at any later time.
  *
  * <p>It knows nothing of batches or guesses. It leaves out the size limits, and what only the
  * store's model has to say: deadlines, forgetting, and the commands on the whole keyspace.
@@ -139,7 +139,7 @@ public final class ConnectionModel implements SharedModel<SocketProtocol.Input> 
       actions.mishap(
           "refuse " + position + " at " + address,
           _ -> {
-            modelSession.stages.set(position, new CallStage.Done(ErrorReplies.TRY_AGAIN));
+            modelSession.stages.set(position, new CallStage.Done(refusalOf(callStage)));
             modelSession.advance();
           });
     }
@@ -161,8 +161,7 @@ public final class ConnectionModel implements SharedModel<SocketProtocol.Input> 
     if (oldest instanceof CallStage.Done done) {
       actions.will("reply at " + address, context -> reply(address, done.reply(), context));
     } else if (!(oldest instanceof CallStage.Declining)) {
-      actions.mishap(
-          "refuse at " + address, context -> reply(address, ErrorReplies.TRY_AGAIN, context));
+      actions.mishap("refuse at " + address, context -> reply(address, refusalOf(oldest), context));
     }
     boolean doubtable =
         oldest instanceof CallStage.Done done
@@ -176,6 +175,12 @@ public final class ConnectionModel implements SharedModel<SocketProtocol.Input> 
             reply(address, ErrorReplies.IN_DOUBT, context);
           });
     }
+  }
+
+  private static RespReply refusalOf(CallStage callStage) {
+    return callStage instanceof CallStage.Ready(Call.Concurrent _)
+        ? ErrorReplies.TRY_AGAIN
+        : ErrorReplies.REFUSED;
   }
 
   private void reply(Ref<?> address, RespReply respReply, ModelContext context) {

@@ -145,7 +145,7 @@ final class ModelSession {
       return new CallStage.Done(ErrorReplies.EARLIER_ERRORS);
     }
     if (!unprotected.isEmpty()) {
-      return new CallStage.Done(ErrorReplies.TRY_AGAIN);
+      return new CallStage.Done(ErrorReplies.REFUSED);
     }
     List<CallStage.Watch> versions =
         watched.keySet().stream().map(key -> new CallStage.Watch(key, watched.get(key))).toList();
