@@ -10,6 +10,7 @@ import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
@@ -31,8 +32,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A real node and front door, before a store in memory that refuses the key "away" and never
- * answers about the key "stuck". It commits a TXN only if that says when it will be stale.
+ * A real node and front door, before a store in memory that refuses the key or id "away" and never
+ * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when
+ * it will be stale.
  */
 final class Doorstep implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
@@ -164,16 +166,23 @@ final class Doorstep implements AutoCloseable {
         long leftMillis = once.staleAtMillis() - context.elapsedMillis();
         boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;
         CommandResult commandResult =
-            fresh ? new CommandResult.Committed(List.of()) : new CommandResult.TryAgain();
+            fresh && !once.id().utf8().equals("away")
+                ? new CommandResult.Committed(List.of())
+                : new CommandResult.TryAgain();
         context.send(request.client(), new Store.Reply(request.tag(), commandResult));
         return;
       }
-      var run = (Command.Run) request.command();
-      if (run.ops().stream().noneMatch(op -> op.key().utf8().equals("stuck"))) {
-        boolean away = run.ops().stream().anyMatch(op -> op.key().utf8().equals("away"));
-        CommandResult commandResult = away ? new CommandResult.TryAgain() : store.run(run.ops());
-        context.send(request.client(), new Store.Reply(request.tag(), commandResult));
+      List<Op> ops =
+          request.command() instanceof Command.Batch batch
+              ? batch.ops()
+              : ((Command.Run) request.command()).ops();
+      List<String> keys = ops.stream().map(op -> op.key().utf8()).toList();
+      if (keys.contains("stuck") && request.command() instanceof Command.Run) {
+        return;
       }
+      boolean refused = keys.contains("away") || keys.contains("stuck");
+      CommandResult commandResult = refused ? new CommandResult.TryAgain() : store.run(ops);
+      context.send(request.client(), new Store.Reply(request.tag(), commandResult));
     }
   }
 }
