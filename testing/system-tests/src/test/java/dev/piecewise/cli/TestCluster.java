@@ -1,5 +1,6 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.audit.faults.Firewall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.runtime.net.ClusterSecret;
@@ -63,6 +64,15 @@ public final class TestCluster implements AutoCloseable {
 
   public Path data(int node) {
     return cluster.folder().data(node);
+  }
+
+  public Path witness() {
+    return cluster.folder().witness();
+  }
+
+  /** For the nodes that the cluster was founded with. */
+  public Firewall firewall() {
+    return new Firewall(cluster.config().nodes().stream().map(it -> it.peer().resolve()).toList());
   }
 
   public Client connect(int node) throws IOException {

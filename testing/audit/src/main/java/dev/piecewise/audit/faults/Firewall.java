@@ -66,7 +66,7 @@ public final class Firewall {
   }
 
   /** The same for a set of nodes, which still reach each other. */
-  void cutOff(List<Integer> nodes) throws IOException {
+  public void cutOff(List<Integer> nodes) throws IOException {
     var rules = new ArrayList<String>();
     for (int node : nodes) {
       for (int other : peers.keySet()) {

@@ -122,8 +122,7 @@ class BootstrapTest {
           assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
         }
       }
-      assertThat(nodes.status().shards().getFirst().diagnosis().cure())
-          .startsWith("Start nodes 1 and 2");
+      assertThat(nodes.status().witness().reason()).contains("the witness of another cluster");
 
       nodes.start(1);
       nodes.start(2);

@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
+import static dev.piecewise.store.admin.Scenes.set;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +32,7 @@ class FormerReplicasTest {
   @Test
   void theyDoNotServeTheShardEvenWhileItsRealNodesAreDown() throws Exception {
     try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--repair-after=3600")) {
-      set(cluster, 3, "old");
+      set(cluster, 3, "k", "old");
       cluster.killAll();
       for (int node : FORMER) {
         DurabilityTest.copy(cluster.data(node), backups.resolve("node-" + node));
@@ -39,14 +41,14 @@ class FormerReplicasTest {
       cluster.run("move", 0, "--to", "3,4,5").succeeds();
       cluster.run("move", "directory", "--to", "3,4,5").succeeds();
       cluster.awaitHealthy();
-      set(cluster, 3, "new");
+      set(cluster, 3, "k", "new");
 
       cluster.killAll();
       for (int node : FORMER) {
         Snapshot.putBack(backups.resolve("node-" + node), cluster.data(node));
         cluster.start(node);
       }
-      assertNeverAnswers(cluster);
+      assertNeverAnswers(cluster.connect(0), "k");
       assertThat(cluster.status().nodes().subList(0, 3))
           .allMatch(node -> node.state() == Life.RECOVERING);
       assertThat(cluster.status().shards().getFirst().diagnosis().cure())
@@ -65,7 +67,7 @@ class FormerReplicasTest {
   @Test
   void aNodeThatWasOnceTheOnlyMemberDoesNotServeAlone() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {
-      set(cluster, 0, "old");
+      set(cluster, 0, "k", "old");
       cluster.kill(0);
       DurabilityTest.copy(cluster.data(0), backups.resolve("node-0"));
       cluster.start(0);
@@ -73,12 +75,12 @@ class FormerReplicasTest {
       cluster.await(
           "both groups have grown",
           it -> it.allHealthy() && it.heldBy(2) == 1 && it.directoryReplicas().size() == 3);
-      set(cluster, 0, "new");
+      set(cluster, 0, "k", "new");
 
       List.of(0, 2).forEach(cluster::kill);
       Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
-      assertNeverAnswers(cluster);
+      assertNeverAnswers(cluster.connect(0), "k");
 
       cluster.start(2);
       try (var client = cluster.connect(0)) {
@@ -94,7 +96,7 @@ class FormerReplicasTest {
       cluster.awaitHealthy();
       List.of(1, 2).forEach(cluster::kill);
       cluster.run("recover", "--lost", "1,2", "--accept-data-loss").succeeds();
-      set(cluster, 0, "old");
+      set(cluster, 0, "k", "old");
       cluster.kill(0);
       DurabilityTest.copy(cluster.data(0), backups.resolve("node-0"));
       cluster.start(0);
@@ -105,11 +107,11 @@ class FormerReplicasTest {
               it.heldBy(3) == 1
                   && it.directoryReplicas().size() == 2
                   && it.count(Health.MOVING) == 0);
-      set(cluster, 0, "new");
+      set(cluster, 0, "k", "new");
       List.of(0, 3).forEach(cluster::kill);
       Snapshot.putBack(backups.resolve("node-0"), cluster.data(0));
       cluster.start(0);
-      assertNeverAnswers(cluster);
+      assertNeverAnswers(cluster.connect(0), "k");
 
       cluster.start(3);
       try (var client = cluster.connect(0)) {
@@ -125,7 +127,7 @@ class FormerReplicasTest {
       throws Exception {
     Path image = backups.resolve("image");
     try (var cluster = TestCluster.start(dir, 3, 1)) {
-      set(cluster, 0, "old");
+      set(cluster, 0, "k", "old");
       cluster.run("down").succeeds();
       DurabilityTest.copy(dir, image);
       cluster.run("up").succeeds();
@@ -157,23 +159,6 @@ class FormerReplicasTest {
       return Files.readString(folder.log(node)).contains("has been removed from the cluster");
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    }
-  }
-
-  /** For longer than a restarted node waits before it trusts its own topology. */
-  private static void assertNeverAnswers(TestCluster cluster) throws Exception {
-    try (var client = cluster.connect(0)) {
-      for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
-        assertThat(client.call("GET", "k")).matches(Reply::asksAgain);
-        assertThat(client.call("TXN", "t", "IFEQ", "k", "old", "SET", "j", "1"))
-            .matches(Reply::asksAgain);
-      }
-    }
-  }
-
-  private static void set(TestCluster cluster, int node, String value) throws Exception {
-    try (var client = cluster.connect(node)) {
-      assertThat(insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
     }
   }
 }

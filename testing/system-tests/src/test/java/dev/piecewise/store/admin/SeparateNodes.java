@@ -135,10 +135,19 @@ final class SeparateNodes implements AutoCloseable {
         });
   }
 
+  /** Runs a verb through this node. */
+  Verb run(int node, String verb, Object... arguments) {
+    return Verb.run(verb, "--connect", config.node(node).client(), arguments);
+  }
+
+  Client connect(int node) throws IOException {
+    return new Client(config.node(node).client().resolve(), TestCluster.PATIENCE);
+  }
+
   /** Repeats the command until it has a final reply, or time runs out. */
   Reply call(int node, String... command) throws IOException {
     Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
-    try (var client = new Client(config.node(node).client().resolve(), TestCluster.PATIENCE)) {
+    try (var client = connect(node)) {
       Reply reply = client.call(command);
       while (reply.asksAgain() && Instant.now().isBefore(deadline)) {
         reply = client.call(command);

@@ -1,0 +1,67 @@
+package dev.piecewise.store.admin;
+
+import static dev.piecewise.store.admin.PlacementTest.insist;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Steps that the tests of restarts and old disks share. */
+final class Scenes {
+  /** Longer than it takes a restarted shard that trusts its disks to serve. */
+  private static final Duration WATCH = Duration.ofSeconds(8);
+
+  private Scenes() {}
+
+  static void set(TestCluster cluster, int node, String key, String value) throws IOException {
+    try (var client = cluster.connect(node)) {
+      assertThat(insist(client, "SET", key, value)).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+
+  static void assertHolds(TestCluster cluster, int node, String key, String value)
+      throws IOException {
+    try (var client = cluster.connect(node)) {
+      assertThat(insist(client, "GET", key)).as(cluster::describe).isEqualTo(new Reply.Bulk(value));
+    }
+  }
+
+  /** Neither a read of the key nor a write that depends on its old value. Closes the client. */
+  static void assertNeverAnswers(Client client, String key) throws IOException {
+    try (client) {
+      for (var end = Instant.now().plus(WATCH); Instant.now().isBefore(end); ) {
+        assertThat(client.call("GET", key)).matches(Reply::asksAgain);
+        assertThat(client.call("TXN", "t", "IFEQ", key, "old", "SET", "j", "1"))
+            .matches(Reply::asksAgain);
+      }
+    }
+  }
+
+  static List<Integer> nodesThat(Predicate<Status.Node> condition, Status status) {
+    return status.nodes().stream().filter(condition).map(Status.Node::id).toList();
+  }
+
+  /** Leaves an empty folder, as a file share does that is not mounted. */
+  static void unmount(Path witness) throws IOException {
+    Files.move(witness, unmounted(witness));
+    Files.createDirectory(witness);
+  }
+
+  /** Fails if anything was written to the mount point. */
+  static void mount(Path witness) throws IOException {
+    Files.delete(witness);
+    Files.move(unmounted(witness), witness);
+  }
+
+  private static Path unmounted(Path witness) {
+    return witness.resolveSibling("unmounted");
+  }
+}

@@ -1,0 +1,207 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.server.witness.WitnessFile;
+import java.io.UncheckedIOException;
+import static dev.piecewise.store.admin.Scenes.assertHolds;
+import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
+import static dev.piecewise.store.admin.Scenes.nodesThat;
+import static dev.piecewise.store.admin.Scenes.set;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.piecewise.audit.faults.Firewall;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.store.admin.Status.Health;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator sees of the witness: when it is there, away, hung, replaced, moved or copied. */
+class WitnessTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  @TempDir Path dir;
+  @TempDir Path attic;
+
+  @Test
+  void aRestartOfAllWaitsForAWitnessThatIsAwayAndNothingElseDoes() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2)) {
+      Scenes.unmount(cluster.witness());
+      cluster.await("it is missed", it -> it.witness().state() == WitnessStatus.State.OUT_OF_REACH);
+      assertThat(cluster.run("status").out()).contains("is out of reach", "`witness FOLDER`");
+      cluster.kill(1);
+      cluster.start(1);
+      cluster.awaitHealthy();
+      set(cluster, 1, "k", "saved");
+
+      restartAll(cluster);
+      Status status = awaitWaiting(cluster);
+      assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`");
+      assertNeverAnswers(cluster.connect(0), "k");
+
+      Scenes.mount(cluster.witness());
+      assertHolds(cluster, 0, "k", "saved");
+      cluster.await("it is back", it -> it.witness().state() == WitnessStatus.State.OK);
+    }
+  }
+
+  @Test
+  void anErasedWitnessIsNotMadeAnewButResumeAndTheVerbMendIt() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2, "--coordinators=1")) {
+      set(cluster, 0, "k", "saved");
+      cluster.killAll();
+      Folders.erase(cluster.witness());
+      ALL.forEach(cluster::start);
+      awaitWaiting(cluster);
+      assertThat(cluster.witness()).doesNotExist();
+      assertThat(cluster.run("witness", cluster.witness()).err()).contains("run resume first");
+
+      assertThat(cluster.run("resume").succeeds().out())
+          .contains("Resumed nodes 0, 1 and 2", "No answer came from node 3", "Every shard serves");
+      assertHolds(cluster, 0, "k", "saved");
+      cluster.run("witness", cluster.witness()).succeeds();
+      cluster.await("it is back", it -> it.witness().state() == WitnessStatus.State.OK);
+
+      restartAll(cluster);
+      assertHolds(cluster, 0, "k", "saved");
+    }
+  }
+
+  @Test
+  void withoutAWitnessEachRestartOfAllWaitsForResumeUntilOneIsNamed() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      ALL.forEach(node -> nodes.foundWith("none", node).succeeds());
+      restartAll(nodes);
+      assertThat(nodes.call(0, "SET", "k", "saved")).isEqualTo(new Reply.Status("OK"));
+      assertThat(nodes.status().witness().state()).isEqualTo(WitnessStatus.State.NONE);
+
+      for (int round = 0; round < 2; round++) {
+        restartAll(nodes);
+        assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(ALL);
+        assertThat(nodes.run(0, "resume", "--json").succeeds().json().get("resumed")).hasSize(3);
+        assertThat(nodes.call(0, "GET", "k")).isEqualTo(new Reply.Bulk("saved"));
+      }
+
+      nodes.run(0, "witness", nodes.data(1).resolve("witness")).isRefused("go back with it");
+      nodes.run(0, "witness", nodes.witness()).succeeds();
+      nodes.run(0, "witness", nodes.witness()).succeeds();
+      restartAll(nodes);
+      assertThat(nodes.call(0, "GET", "k")).isEqualTo(new Reply.Bulk("saved"));
+    }
+  }
+
+  @Test
+  void aWitnessThatHangsStopsOnlyChangesAndCanBeReplaced() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2);
+        var load = new Background(cluster)) {
+      hang(cluster.witness());
+      cluster.await("it is missed", it -> it.witness().state() == WitnessStatus.State.OUT_OF_REACH);
+      load.awaitCommits();
+      assertThat(cluster.run("split", 0, "--timeout=3s").exitCode()).isNotEqualTo(Exit.HELD);
+      assertThat(cluster.status().shards()).hasSize(2);
+
+      cluster.run("witness", attic.resolve("next")).succeeds();
+      cluster.run("split", 1).succeeds();
+      cluster.killAll();
+      cluster.run("up").succeeds();
+      assertThat(cluster.status().witness().folder()).isEqualTo(attic.resolve("next").toString());
+      load.awaitCommits();
+      load.stopAndAudit();
+    }
+  }
+
+  /** The old disks know only the first witness, whose last record they had come close to. */
+  @Test
+  void disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      var backups = new Backups(attic, cluster::data);
+      set(cluster, 0, "k", "old");
+      Scenes.unmount(cluster.witness());
+      ALL.forEach(cluster::pause);
+      backups.take(ALL);
+      ALL.forEach(cluster::resume);
+      cluster.run("witness", dir.resolve("next")).succeeds();
+      set(cluster, 0, "k", "new");
+      Scenes.mount(cluster.witness());
+      List<Path> before = filesIn(cluster.witness());
+      cluster.await("the former witness is told", _ -> !filesIn(cluster.witness()).containsAll(before));
+
+      cluster.killAll();
+      backups.putBack(ALL);
+      ALL.forEach(cluster::start);
+      assertNeverAnswers(cluster.connect(0), "k");
+    }
+  }
+
+  @Test
+  void aLocalClusterCanBeMovedAndItsCopyLeavesItsWitnessAlone() throws Exception {
+    Path moved = attic.resolve("moved");
+    Path copy = attic.resolve("copy");
+    try (var cluster = TestCluster.start(dir.resolve("first"), 3, 1)) {
+      set(cluster, 0, "k", "saved");
+    }
+    Files.move(dir.resolve("first"), moved);
+    DurabilityTest.copy(moved, copy);
+    List<Path> before = filesIn(moved.resolve("witness"));
+
+    try {
+      ALL.forEach(node -> Verb.run("start", "--dir", copy, node).succeeds());
+      Verb.run("recover", "--dir", copy, "--accept-data-loss").succeeds();
+      Verb.run("split", "--dir", copy, 0).succeeds();
+    } finally {
+      Verb.run("down", "--dir", copy);
+    }
+    assertThat(filesIn(moved.resolve("witness"))).isEqualTo(before);
+
+    try (var cluster = TestCluster.start(moved, 3, 1)) {
+      assertHolds(cluster, 0, "k", "saved");
+      assertThat(cluster.status().witness().folder()).isEqualTo(cluster.witness().toString());
+      cluster.run("witness", copy.resolve("witness")).isRefused("already the witness of a cluster");
+    }
+  }
+
+  private static void restartAll(TestCluster cluster) {
+    cluster.killAll();
+    ALL.forEach(cluster::start);
+  }
+
+  private static void restartAll(SeparateNodes nodes) throws Exception {
+    nodes.killAll();
+    for (int node : ALL) {
+      nodes.start(node);
+    }
+    for (int node : ALL) {
+      nodes.awaitLog(node, "serves clients");
+    }
+  }
+
+  private static Status awaitWaiting(TestCluster cluster) {
+    return cluster.await("all wait", it -> nodesThat(Status.Node::waiting, it).equals(ALL));
+  }
+
+  /** The latest file becomes a pipe that nobody writes, so whoever opens it blocks for ever. */
+  private static void hang(Path witness) throws Exception {
+    String founding = filesIn(witness).getFirst().getFileName().toString().substring(0, 16);
+    Path pipe = witness.resolve(new WitnessFile.Name(founding, 0, 1L << 60).toString());
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+  }
+
+  private static List<Path> filesIn(Path folder) {
+    try (var files = Files.list(folder)) {
+      return files.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
