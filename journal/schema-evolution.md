@@ -19,4 +19,18 @@ There are now two pinned files, both as of the last release. `stored-schema.txt`
 holds until the peer protocol's version changes. Both now say which types each sealed field admits, since a type that left a sealed interface but stayed in the codec had passed.
 The names of interfaces are part of a table's name on disk. No stored value holds them, so the folders of earlier releases test those.
 
+## Folders that the release wrote
+
+`testing/old-folders` has six. They take 2 MB as whole archives under xz, and took 3.9 MB as plain zip files. Three things had to be settled.
+
+- **A copy counts as a lost disk.** Running `recover` on the unpacked folders would test a restore. A disk image would keep the markers' inodes, but needs root. So the test renames each marker, by the release's own formula.
+- **Ports.** A local cluster may change its port while it is down, so nothing stored is edited.
+- **Clocks.** The release ran two years in the past, under libfaketime, so that no deadline or stamp is in a test's future.
+
+A split's state is confirmed by the types in its log files. We first waited for a move's new replica to report `COPYING`, which it never did. The script now waits until it knows its leader.
+
+RocksDB's `format_version` was the library's default, 7. It is now set, and a test reads it from the footers of a flushed and a loaded file.
+
+## Replies
+
 Files stay strict about unknown fields, since there one is a typing error. Replies are read by `Json.readReply`, which ignores them.

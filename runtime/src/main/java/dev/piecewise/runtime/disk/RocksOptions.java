@@ -20,6 +20,12 @@ import org.rocksdb.WriteOptions;
 
 /** How RocksDB is tuned: for point reads of small rows, in memory that does not grow with them. */
 final class RocksOptions implements AutoCloseable {
+  /**
+   * The layout of RocksDB's table files. Its default rises with its releases, and an older RocksDB
+   * cannot read a later layout, so raising this is a change of the data folder's format.
+   */
+  private static final int FORMAT_VERSION = 7;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MEMTABLES = 3;
   private static final int CACHE_SHARD_BITS = 3;
@@ -99,6 +105,7 @@ final class RocksOptions implements AutoCloseable {
     // through the cache for a piece of each took a fifth of all the tables' time.
     var tables =
         new BlockBasedTableConfig()
+            .setFormatVersion(FORMAT_VERSION)
             .setBlockCache(cache)
             .setFilterPolicy(bloom)
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);

@@ -8,10 +8,14 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.codec.Codec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -49,6 +53,33 @@ class FirstRowsTest {
     try (DiskStore store = open()) {
       store.verify(Files::newInputStream);
       assertThat(rowsOf(store.disk("owner", _ -> {}))).isEqualTo(rowsOf(expected));
+    }
+  }
+
+  /** A table file ends with the version of its layout, and then eight bytes of magic. */
+  @Test
+  void adoptedAndFlushedFilesHaveTheLayoutOfTheFirstRelease() throws IOException {
+    var sorter = new RowSorter(folder.resolve("sorting"), 1, CODEC);
+    try (var chute = sorter.newChute()) {
+      chute.add(0, Bytes.of("key"), "adopted");
+    }
+    try (var store = (RocksStore) open()) {
+      store.adopt("loaded", sorter.sort(0));
+      var synced = new CompletableFuture<Object>();
+      Disk disk = store.disk("written", synced::complete);
+      disk.put(Bytes.of("key"), "flushed");
+      disk.sync("done");
+      synced.join();
+    }
+
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".sst")))
+          .hasSize(2)
+          .allSatisfy(
+              file -> {
+                var bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+                assertThat(bytes.getInt(bytes.limit() - Long.BYTES - Integer.BYTES)).isEqualTo(7);
+              });
     }
   }
 

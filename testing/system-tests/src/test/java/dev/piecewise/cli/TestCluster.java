@@ -40,9 +40,16 @@ public final class TestCluster implements AutoCloseable {
 
   /** Runs {@code up}, with any further flags, and returns when every replica counts. */
   public static TestCluster start(Path dir, int nodes, int shards, String... flags) {
-    int port = Ports.freeFor(nodes + SPARE_PORTS);
-    Verb up =
-        Verb.run("up", "--dir", dir, "--nodes", nodes, "--shards", shards, "--port", port, flags);
+    return up(dir, nodes, "--nodes", nodes, "--shards", shards, flags);
+  }
+
+  /** The same for a stopped cluster that is already in the folder. */
+  public static TestCluster resume(Path dir) {
+    return up(dir, LocalCluster.in(new ClusterFolder(dir)).ids().size());
+  }
+
+  private static TestCluster up(Path dir, int nodes, Object... flags) {
+    Verb up = Verb.run("up", "--dir", dir, "--port", Ports.freeFor(nodes + SPARE_PORTS), flags);
     if (up.exitCode() != Exit.HELD && !Files.exists(dir.resolve("cluster.json"))) {
       up.succeeds();
     }

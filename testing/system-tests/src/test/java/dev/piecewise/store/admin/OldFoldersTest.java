@@ -1,0 +1,160 @@
+package dev.piecewise.store.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.admin.OldFolder.Transfer;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades in place from folders that a release wrote, and audits them by what it told clients. */
+class OldFoldersTest {
+  private static final Path RELEASE = Path.of("..", "old-folders", "d98a959a");
+  private static final String COMMITTED = "COMMITTED";
+  private static final String UNKNOWN = "UNKNOWN";
+
+  @TempDir Path dir;
+
+  @Test
+  void undecidedTransactionsAreDecided() throws Exception {
+    upgrade("mid-transaction");
+  }
+
+  @Test
+  void aSplitFinishes() throws Exception {
+    upgrade("mid-split");
+  }
+
+  @Test
+  void aMoveFinishes() throws Exception {
+    upgrade("mid-move");
+  }
+
+  @Test
+  void loadedTablesOpen() throws Exception {
+    upgrade("loaded");
+  }
+
+  @Test
+  void aRecoveredClusterServes() throws Exception {
+    upgrade("recovered");
+  }
+
+  /** The restart reads what this build has written on top of the old rows. */
+  private void upgrade(String scene) throws Exception {
+    OldFolder told = OldFolder.unpack(RELEASE.resolve(scene + ".zip.xz"), dir);
+    try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
+      awaitSettled(cluster, told);
+      Map<String, String> outcomes;
+      try (Client client = cluster.connect(0)) {
+        outcomes = audit(client, told);
+        for (Transfer transfer : told.transfers()) {
+          resend(client, transfer, outcomes);
+        }
+        assertThat(audit(client, told)).isEqualTo(outcomes);
+      }
+
+      cluster.killAll();
+      cluster.run("up").succeeds();
+      awaitSettled(cluster, told);
+      try (Client client = cluster.connect(0)) {
+        assertThat(audit(client, told)).isEqualTo(outcomes);
+      }
+    }
+  }
+
+  private static void awaitSettled(TestCluster cluster, OldFolder told) {
+    cluster.await(
+        "nothing is in doubt, and the shards are at " + told.placement(),
+        status ->
+            status.allHealthy()
+                && status.inDoubt() == 0
+                && placementIn(status).equals(told.placement()));
+  }
+
+  private static Map<Integer, List<Integer>> placementIn(Status status) {
+    return status.shards().stream()
+        .collect(
+            Collectors.toMap(Status.Shard::id, it -> it.replicas().stream().sorted().toList()));
+  }
+
+  /** A transfer that has no outcome gets one now, unless its deadline has passed. */
+  private static void resend(Client client, Transfer transfer, Map<String, String> outcomes)
+      throws Exception {
+    String reply = insist(client, transfer.command());
+    if (!outcomes.get(transfer.id()).equals(UNKNOWN)) {
+      assertThat(reply).as("the resend of %s", transfer).isEqualTo(outcomes.get(transfer.id()));
+    } else if (transfer.until() != null) {
+      assertThat(reply).as("the resend of %s", transfer).startsWith("-EXPIRED");
+    } else {
+      assertThat(reply).as("the resend of %s", transfer).matches("COMMITTED|DECLINED 0");
+      outcomes.put(transfer.id(), reply);
+    }
+  }
+
+  /** Demands all that was acknowledged, and no half of a transfer. Returns each id's status. */
+  private static Map<String, String> audit(Client client, OldFolder told) throws Exception {
+    var outcomes = new HashMap<String, String>();
+    var balances = new long[told.accounts()];
+    Arrays.fill(balances, told.opening());
+    long keys = told.accounts() + told.values().values().stream().filter(Objects::nonNull).count();
+    for (Transfer transfer : told.transfers()) {
+      String outcome = insist(client, List.of("TXN.STATUS", transfer.id()));
+      outcomes.put(transfer.id(), outcome);
+      if (transfer.hadOutcome()) {
+        assertThat(outcome).as("the status of %s", transfer).isEqualTo(transfer.reply());
+      }
+      boolean committed = outcome.equals(COMMITTED);
+      assertThat(insist(client, List.of("GET", "journal:" + transfer.id())))
+          .as("the journal entry of %s, which is %s", transfer, outcome)
+          .isEqualTo(committed ? Long.toString(transfer.amount()) : null);
+      if (committed) {
+        balances[transfer.payer()] -= transfer.amount();
+        balances[transfer.payee()] += transfer.amount();
+        keys++;
+      }
+    }
+    for (int account = 0; account < balances.length; account++) {
+      assertThat(insist(client, List.of("GET", "account:" + account)))
+          .as("account %d", account)
+          .isEqualTo(Long.toString(balances[account]));
+    }
+    for (var written : told.values().entrySet()) {
+      assertThat(insist(client, List.of("GET", written.getKey())))
+          .as(written.getKey())
+          .isEqualTo(written.getValue());
+    }
+    assertThat(insist(client, List.of("DBSIZE"))).isEqualTo(Long.toString(keys));
+    return outcomes;
+  }
+
+  /** The first definite reply as text, with a dash before an error. Null stands for a null. */
+  private static String insist(Client client, List<String> command)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
+    Reply reply = client.call(command);
+    while (reply.asksAgain() && Instant.now().isBefore(deadline)) {
+      Thread.sleep(50);
+      reply = client.call(command);
+    }
+    return switch (reply) {
+      case Reply.Status(String text) -> text;
+      case Reply.Bulk(String text) -> text;
+      case Reply.Failure(String text) -> "-" + text;
+      case Reply.Numeral(long number) -> Long.toString(number);
+      case Reply.Nil _ -> null;
+      case Reply.Sequence _ -> reply.toString();
+    };
+  }
+}
