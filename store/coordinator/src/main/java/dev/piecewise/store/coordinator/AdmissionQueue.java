@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The requests that wait for room under one {@link ConcurrencyLimit}. Clients take turns, so one
@@ -97,6 +98,16 @@ final class AdmissionQueue {
     }
     servedAtTick = ticks;
     return open;
+  }
+
+  /** Hands over each client's oldest requests, for as long as they meet a condition. */
+  void removeFirstIf(Predicate<OpenRequest> condition, Consumer<OpenRequest> refuse) {
+    for (Deque<OpenRequest> waiting : byFlow.values()) {
+      while (!waiting.isEmpty() && condition.test(waiting.getFirst())) {
+        refuse.accept(waiting.removeFirst());
+      }
+    }
+    byFlow.values().removeIf(Deque::isEmpty);
   }
 
   /** Hands over all the requests of a client. */
