@@ -1,8 +1,7 @@
 package dev.piecewise.store.admin;
-import java.io.BufferedInputStream;
-import org.tukaani.xz.XZInputStream;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.tukaani.xz.XZInputStream;
 
 /**
  * What the clients of a local cluster were told by a released build. See {@code
@@ -57,7 +57,9 @@ record OldFolder(
 
   /** Leaves the cluster in {@code dir/cluster}, as the release's own nodes had left it. */
   static OldFolder unpack(Path archive, Path dir) throws IOException {
-    try (var entries = new ZipInputStream(new BufferedInputStream(new XZInputStream(Files.newInputStream(archive))))) {
+    try (var entries =
+        new ZipInputStream(
+            new BufferedInputStream(new XZInputStream(Files.newInputStream(archive))))) {
       for (ZipEntry entry; (entry = entries.getNextEntry()) != null; ) {
         Path file = dir.resolve(entry.getName());
         Files.createDirectories(file.getParent());
