@@ -1,7 +1,5 @@
 package dev.piecewise.cli;
 
-import dev.piecewise.store.admin.ResumeCommand;
-import dev.piecewise.store.admin.WitnessCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
@@ -23,10 +21,12 @@ import dev.piecewise.store.admin.MoveCommand;
 import dev.piecewise.store.admin.NodeCommand;
 import dev.piecewise.store.admin.RecoverCommand;
 import dev.piecewise.store.admin.RemoveCommand;
+import dev.piecewise.store.admin.ResumeCommand;
 import dev.piecewise.store.admin.SplitCommand;
 import dev.piecewise.store.admin.StartCommand;
 import dev.piecewise.store.admin.StatusCommand;
 import dev.piecewise.store.admin.UpCommand;
+import dev.piecewise.store.admin.WitnessCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

@@ -1,8 +1,8 @@
 package dev.piecewise.cli;
 
-import dev.piecewise.audit.faults.Firewall;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.admin.ClusterFolder;
 import dev.piecewise.store.admin.Exit;

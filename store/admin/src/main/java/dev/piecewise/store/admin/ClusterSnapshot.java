@@ -210,7 +210,17 @@ public record ClusterSnapshot(
     if (report == null) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
       return new Status.Node(
-          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false, false, false);
+          id,
+          client,
+          peer,
+          pidOf.apply(id).orElse(null),
+          data,
+          Life.DOWN,
+          0,
+          drained,
+          false,
+          false,
+          false);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -224,7 +234,7 @@ public record ClusterSnapshot(
         drained,
         report.diskHung(),
         report.hasOldDisk(),
- report.disk().isStranded());
+        report.disk().isStranded());
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */

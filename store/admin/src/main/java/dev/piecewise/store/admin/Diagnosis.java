@@ -7,13 +7,13 @@ import static dev.piecewise.store.admin.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.store.admin.ReplicaCondition.DOWN;
 import static dev.piecewise.store.admin.ReplicaCondition.FENCED;
 import static dev.piecewise.store.admin.ReplicaCondition.NO_LOG;
+import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static dev.piecewise.store.admin.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.store.admin.ReplicaCondition.REMOVED;
 import static dev.piecewise.store.admin.ReplicaCondition.RESTARTED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNCORROBORATED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNREACHED;
 import static dev.piecewise.store.admin.ReplicaCondition.WAITING;
-import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static dev.piecewise.store.admin.ReplicaCondition.WELL;
 
 import dev.piecewise.store.server.node.TopologyReport;

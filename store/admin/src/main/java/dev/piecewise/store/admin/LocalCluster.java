@@ -229,7 +229,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     while (await(CATCH_UP_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
       Status status = status();
       for (Status.Shard shard : status.shards()) {
-        if (shard.state() == Health.UNAVAILABLE && shard.diagnosis().needsOperator(shard.replicas().size())) {
+        if (shard.state() == Health.UNAVAILABLE
+            && shard.diagnosis().needsOperator(shard.replicas().size())) {
           throw new Exit(
               Exit.FAILED,
               "the nodes run, but shard %d does not serve. %s %s"
@@ -240,7 +241,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.FAILED,
             "%d shards still do not serve after %d s: see the logs in %s."
-                .formatted(status.count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+                .formatted(
+                    status.count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
       }
     }
     // A shard survives a fault only once its third replica has caught up, which is usually at once.

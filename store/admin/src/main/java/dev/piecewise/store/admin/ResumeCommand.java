@@ -57,7 +57,10 @@ public final class ResumeCommand implements Callable<Integer> {
           "node %d was not resumed, since %s: run resume again."
               .formatted(problems.firstKey(), problems.firstEntry().getValue()));
     }
-    boolean serves = resumption.resumed().isEmpty() ? serves(cluster) : serves(await(cluster.config(), ResumeCommand::serves));
+    boolean serves =
+        resumption.resumed().isEmpty()
+            ? serves(cluster)
+            : serves(await(cluster.config(), ResumeCommand::serves));
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(resumption));

@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.function.Predicate;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,7 +72,8 @@ public final class StatusCommand implements Runnable {
     }
   }
 
-  private static void list(Status status, Predicate<Status.Node> which, String what, PrintWriter out) {
+  private static void list(
+      Status status, Predicate<Status.Node> which, String what, PrintWriter out) {
     List<Integer> nodes = status.nodes().stream().filter(which).map(Status.Node::id).toList();
     if (!nodes.isEmpty()) {
       out.printf("%s: %s.%n", what, Diagnosis.name(nodes));

@@ -41,7 +41,9 @@ public record WitnessStatus(
     Optional<NodeReport> informed =
         reports.stream()
             .filter(it -> it.epoch() >= 0)
-            .max(Comparator.comparing(NodeReport::epoch).thenComparing(it -> it.disk().witness() != null));
+            .max(
+                Comparator.comparing(NodeReport::epoch)
+                    .thenComparing(it -> it.disk().witness() != null));
     if (informed.isEmpty()) {
       return new WitnessStatus(null, State.UNKNOWN, null, null);
     }
@@ -50,7 +52,8 @@ public record WitnessStatus(
       return new WitnessStatus(
           null,
           State.NONE,
-          "Nothing shows whether disks have gone back, so a restart of all nodes waits for `resume`.",
+          "Nothing shows whether disks have gone back, so a restart of all nodes waits for"
+              + " `resume`.",
           "Name one with `witness FOLDER`.");
     }
     List<NodeReport> troubled =

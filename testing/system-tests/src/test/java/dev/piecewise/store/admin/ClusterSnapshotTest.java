@@ -1,12 +1,12 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.DiskReport;
-import dev.piecewise.store.contracts.placement.DiskVerdict;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.DiskReport;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
@@ -26,7 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSnapshotTest {
-  private static final DiskReport STRANDED = new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist");
+  private static final DiskReport STRANDED =
+      new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist");
 
   /** It reports on a cluster that has changed, and then has no chart or only the founding one. */
   @ParameterizedTest

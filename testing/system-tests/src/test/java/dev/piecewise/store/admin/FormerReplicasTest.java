@@ -1,8 +1,8 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.store.admin.PlacementTest.insist;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.set;
-import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.faults.Snapshot;
@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

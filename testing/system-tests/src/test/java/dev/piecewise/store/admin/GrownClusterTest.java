@@ -1,18 +1,12 @@
 package dev.piecewise.store.admin;
 
-import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.cli.Verb;
-import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.client.Client;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,7 +103,8 @@ class GrownClusterTest {
       old.forEach(cluster::start);
       assertNeverAnswers(cluster.connect(0), "k");
       Scenes.mount(cluster.witness());
-      cluster.await("the disks are old", it -> nodesThat(Status.Node::oldDisk, it).containsAll(old));
+      cluster.await(
+          "the disks are old", it -> nodesThat(Status.Node::oldDisk, it).containsAll(old));
       assertNeverAnswers(cluster.connect(0), "k");
     }
   }
@@ -118,7 +113,11 @@ class GrownClusterTest {
     int port = Ports.freeFor(founders + joiners);
     var members =
         IntStream.range(0, founders + joiners)
-            .mapToObj(id -> id < founders ? Ports.member(id, port, false) : Ports.member(id, port, false).asJoined())
+            .mapToObj(
+                id ->
+                    id < founders
+                        ? Ports.member(id, port, false)
+                        : Ports.member(id, port, false).asJoined())
             .toList();
     return new ClusterConfig("books", 1, members, null);
   }
@@ -144,7 +143,8 @@ class GrownClusterTest {
       nodes.join(node, 0);
       nodes.awaitLog(node, "serves clients");
     }
-    nodes.await("the shard has three replicas", () -> nodes.status().ownerOf(0).replicas().size() == 3);
+    nodes.await(
+        "the shard has three replicas", () -> nodes.status().ownerOf(0).replicas().size() == 3);
     return backups;
   }
 
@@ -152,10 +152,15 @@ class GrownClusterTest {
     nodes.describe(old);
     Scenes.unmount(nodes.witness());
     startAll(nodes, old.ids());
-    nodes.await("they wait", () -> nodesThat(Status.Node::waiting, nodes.status()).equals(old.ids()));
+    for (int node : old.ids()) {
+      nodes.awaitLog(node, "serves clients");
+    }
     assertNeverAnswers(nodes.connect(0), "k");
+    assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(old.ids());
     Scenes.mount(nodes.witness());
-    nodes.await("the disks are old", () -> nodesThat(Status.Node::oldDisk, nodes.status()).equals(old.ids()));
+    nodes.await(
+        "the disks are old",
+        () -> nodesThat(Status.Node::oldDisk, nodes.status()).equals(old.ids()));
     assertNeverAnswers(nodes.connect(0), "k");
   }
 

@@ -1,7 +1,5 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.Tuning;
-import dev.piecewise.store.server.node.ClusterIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +10,10 @@ import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.ClusterIdentity;
 import dev.piecewise.store.server.node.CommandFiles;
 import dev.piecewise.store.server.node.StoreNode;
+import dev.piecewise.store.server.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +101,13 @@ class LoadingTest {
   void aFileThatChangesAfterItsDigestFoundsNothing() throws IOException {
     var keys = new CommandFiles(List.of(Path.of(file("keys", "SET a 1\n"))));
     var member = NodeCommand.member("127.0.0.1:1,127.0.0.1:2", false);
-    var config = new ClusterConfig(BulkLoader.nameFor("books", keys), 2, List.of(member), null, ClusterIdentity.draw(Tuning.DEFAULT));
+    var config =
+        new ClusterConfig(
+            BulkLoader.nameFor("books", keys),
+            2,
+            List.of(member),
+            null,
+            ClusterIdentity.draw(Tuning.DEFAULT));
     var folder = new ClusterFolder(Files.createDirectory(dir.resolve("cluster")));
     for (String changed : List.of("SET a 2\n", "", "SET a 1\nSET b 2\n")) {
       file("keys", changed);

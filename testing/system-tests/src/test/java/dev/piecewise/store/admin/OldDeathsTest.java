@@ -1,10 +1,6 @@
 package dev.piecewise.store.admin;
 
-import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.store.client.Reply;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

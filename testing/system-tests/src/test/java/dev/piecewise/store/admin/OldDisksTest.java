@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.concurrent.FutureTask;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
@@ -10,16 +11,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.admin.Status.Health;
-import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.client.Client;
-import dev.piecewise.store.server.node.ClusterConfig;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,7 +90,8 @@ class OldDisksTest {
 
       assertNeverAnswers(cluster.connect(2), "k");
       Status status = cluster.status();
-      assertThat(status.ownerOf(0).diagnosis().causes()).containsEntry(ReplicaCondition.OLD_DISK, old);
+      assertThat(status.ownerOf(0).diagnosis().causes())
+          .containsEntry(ReplicaCondition.OLD_DISK, old);
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`recover --accept-data-loss`");
     }
   }
@@ -124,10 +119,10 @@ class OldDisksTest {
       assertHolds(cluster, coordinator, near, "old");
 
       try (var client = cluster.connect(coordinator)) {
+        var write = new FutureTask<>(() -> client.call("MSET", near, "new", far, "new"));
         try {
           firewall.cutOff(second);
-          client.send(List.of("MSET", near, "new", far, "new"));
-          client.flush();
+          Thread.startVirtualThread(write);
           cluster.await("the first shard has voted", status -> status.inDoubt() > 0);
           cluster.pause(coordinator);
           FIRST.forEach(cluster::kill);
@@ -138,7 +133,7 @@ class OldDisksTest {
         FIRST.forEach(cluster::start);
         assertNeverAnswers(cluster.connect(3), near);
         cluster.resume(coordinator);
-        client.receive();
+        write.get();
       }
 
       assertThat(cluster.status().ownerOf(0).diagnosis().causes())

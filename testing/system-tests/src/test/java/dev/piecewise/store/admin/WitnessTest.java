@@ -1,31 +1,27 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.witness.WitnessFile;
-import java.io.UncheckedIOException;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
-import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.client.Client;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.witness.WitnessFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an operator sees of the witness: when it is there, away, hung, replaced, moved or copied. */
+/**
+ * What an operator sees of the witness: when it is there, away, hung, replaced, moved or copied.
+ */
 class WitnessTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 
@@ -135,7 +131,8 @@ class WitnessTest {
       set(cluster, 0, "k", "new");
       Scenes.mount(cluster.witness());
       List<Path> before = filesIn(cluster.witness());
-      cluster.await("the former witness is told", _ -> !filesIn(cluster.witness()).containsAll(before));
+      cluster.await(
+          "the former witness is told", _ -> !filesIn(cluster.witness()).containsAll(before));
 
       cluster.killAll();
       backups.putBack(ALL);

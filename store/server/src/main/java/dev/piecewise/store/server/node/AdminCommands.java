@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
@@ -16,6 +15,7 @@ import dev.piecewise.store.replication.IncarnationRecord;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
+import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +57,12 @@ final class AdminCommands implements AutoCloseable {
   private final WitnessAdmin witnessAdmin;
   private final Reconciliations reconciliations;
 
-  AdminCommands(ClusterConfig config, ConfigSource configSource, Path folder, Node node, WitnessAccess witnessAccess) {
+  AdminCommands(
+      ClusterConfig config,
+      ConfigSource configSource,
+      Path folder,
+      Node node,
+      WitnessAccess witnessAccess) {
     this.configSource = configSource;
     this.config = config;
     this.folder = folder;
@@ -78,8 +83,10 @@ final class AdminCommands implements AutoCloseable {
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
-      case String it when it.equals("CHANGE") -> eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
-      case String it when it.equals("WITNESS") -> eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
+      case String it when it.equals("CHANGE") ->
+          eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
+      case String it when it.equals("WITNESS") ->
+          eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->

@@ -1,9 +1,9 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What one node says of itself, in reply to {@code PIECEWISE NODE}. It asks no other node, so it

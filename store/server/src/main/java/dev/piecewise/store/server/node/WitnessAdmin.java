@@ -74,8 +74,8 @@ public final class WitnessAdmin {
   }
 
   /**
-   * Any folder but the present witness must be unused. Records of this very founding may be those of
-   * a cluster whose folders were copied.
+   * Any folder but the present witness must be unused. Records of this very founding may be those
+   * of a cluster whose folders were copied.
    */
   private static Void reserve(WitnessFolder folder, boolean isPresentWitness) throws IOException {
     if (!isPresentWitness || !folder.isClaimed()) {
