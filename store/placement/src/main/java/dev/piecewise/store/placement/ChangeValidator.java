@@ -173,14 +173,7 @@ final class ChangeValidator {
       return pin(replicaGroup, true);
     }
     for (int node : to) {
-      ClusterMember clusterMember = chart().member(node).orElseThrow();
-      if (replicaGroup.id() == ReplicaGroup.DIRECTORY
-          && clusterMember.presence() != ClusterMember.Presence.STEADY) {
-        return refusal(Reason.WAS_ABSENT, node);
-      } else if (clusterMember.isAway()
-          || (replicaGroup.members().contains(node)
-              ? nodeLiveness.isDead(node)
-              : nodeLiveness.isDown(node))) {
+      if (replicaGroup.members().contains(node) ? nodeLiveness.isDead(node) : nodeLiveness.isDown(node)) {
         return refusal(Reason.NODE_DOWN, node);
       }
     }
@@ -215,8 +208,7 @@ final class ChangeValidator {
       return DONE;
     }
     if (clusterMember.role() != role) {
-      boolean holdsDirectory = group(ReplicaGroup.DIRECTORY).hosts().contains(node);
-      NodeLoads nodeLoads = holdsDirectory ? loads().forGroup(ReplicaGroup.DIRECTORY) : loads();
+      NodeLoads nodeLoads = loads();
       long others = nodeLoads.free().stream().filter(other -> other != node).count();
       if (role == Role.DRAINED && others < nodeLoads.groupSize()) {
         return refusal(Reason.TOO_FEW_NODES, nodeLoads.groupSize());

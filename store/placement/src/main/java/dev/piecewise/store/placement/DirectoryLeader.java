@@ -1,5 +1,8 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
@@ -32,7 +35,12 @@ final class DirectoryLeader {
   private final ChangeValidator changeValidator;
   private final ReshardingExecutor reshardingExecutor;
   private final MovePlanner movePlanner;
+  private final ReportedMarks reportedMarks;
+  private final WitnessWriter witnessWriter;
   private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
+
+  /** The number of the last confirmation that the table has answered. */
+  private long confirmed;
 
   /** The nodes that have shown this reign no chart beyond its own. */
   private final TreeSet<Integer> inStep = new TreeSet<>();
@@ -53,6 +61,12 @@ final class DirectoryLeader {
         new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
     reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
     movePlanner = new MovePlanner(topologyStore, nodeLiveness, tasks, settings);
+    reportedMarks = new ReportedMarks(topologyStore);
+    witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
+  }
+
+  Optional<String> witnessProblem() {
+    return witnessWriter.problem();
   }
 
   void begin(Context context) {
@@ -61,7 +75,8 @@ final class DirectoryLeader {
   }
 
   void take(Placement.Ask ask, Context context) {
-    if (mayChange() && changeValidator.take(ask, context)) {
+    boolean mayTake = ask.change() instanceof TopologyChange.SetWitness ? mayWrite() : mayChange();
+    if (mayTake && changeValidator.take(ask, context)) {
       movePlanner.heed(ask.change());
       movePlanner.plan(context);
     }
@@ -69,7 +84,7 @@ final class DirectoryLeader {
   }
 
   void hear(DirectoryProtocol.Heartbeat heartbeat, Context context) {
-    tell(heartbeat.node(), heartbeat.known(), Optional.empty(), context);
+    tell(heartbeat.node(), heartbeat.known(), context);
     ClusterMember clusterMember = topologyStore.draft().member(heartbeat.node()).orElse(null);
     if (clusterMember == null || clusterMember.role() == ClusterMember.Role.REMOVED) {
       return;
@@ -85,32 +100,35 @@ final class DirectoryLeader {
     if (!abreast && inStep.contains(context.self().node())) {
       abreast = true;
       order(context);
+      witnessWriter.copy(context);
     }
+    heartbeat.mark().ifPresent(reportedMarks::hear);
+    reportedMarks.logNewStarts();
     heartbeat
         .unsure()
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
     if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
       topologyStore.putMember(clusterMember.id(), heartbeat.addresses(), clusterMember.role());
-      topologyStore.flush(context);
     }
+    topologyStore.flush(context);
     if (readier && abreast) {
       reshardingExecutor.orderFor(heartbeat.node(), context);
     }
   }
 
-  /** Any node that was absent had no later chart than the directory's nodes have now. */
+  /** A dead node that holds nothing is not waited for. */
   void beginEraIfDue(List<RecoveryPoint> origins, Context context) {
     Topology topology = topologyStore.draft();
     TopologyTimelines topologyTimelines = topologyStore.draftEras().naming(origins, topology);
     if (!topologyTimelines.equals(topologyStore.draftEras())
-        && mayChange()
-        && topology.members().stream()
+        && mayWrite()
+ && topology.members().stream()
             .filter(
                 it ->
                     it.role() == ClusterMember.Role.HOLDER
                         || it.role() == ClusterMember.Role.DRAINED)
-            .allMatch(it -> it.isAway() || inStep.contains(it.id()))) {
+            .allMatch(it -> inStep.contains(it.id()) || (nodeLiveness.isDead(it.id()) && !topology.hasReplicasOn(it.id())))) {
       context.mark("era begun");
       topologyStore.put(topologyTimelines);
       topologyStore.flush(context);
@@ -169,6 +187,7 @@ final class DirectoryLeader {
   void written(Context context) {
     long before = topologyStore.committed().epoch();
     TopologyTimelines erasBefore = topologyStore.committedEras();
+    LoggedMarks marksBefore = topologyStore.loggedMarks();
     List<DirectoryProtocol.ForwardedReply> answers = topologyStore.written();
     if (topologyStore.committed().epoch() > before
         || !topologyStore.committedEras().equals(erasBefore)) {
@@ -176,14 +195,68 @@ final class DirectoryLeader {
       order(context);
     }
     answers.forEach(answer -> TopologyStore.send(answer, context));
+    acknowledgeStarts(marksBefore, context);
+    copyToWitness(context);
+    reportedMarks.logNewStarts();
+    topologyStore.flush(context);
+  }
+
+  /** A write that holds a start's mark shows that this leader has led since that start. */
+  private void acknowledgeStarts(LoggedMarks before, Context context) {
+    var known = new TreeMap<Integer, Long>();
+    before.marks().forEach(mark -> known.put(mark.node(), mark.serial()));
+    DirectoryProtocol.TopologyUpdate news =
+        news(topologyStore.committed().epoch(), Optional.empty(), context);
+    for (DiskMark mark : topologyStore.loggedMarks().marks()) {
+      if (known.getOrDefault(mark.node(), 0L) < mark.serial()) {
+        context.send(
+            DirectoryProtocol.HOST.at(mark.node()),
+            new DirectoryProtocol.MarkOnRecord(mark.start(), Optional.of(mark), news));
+      }
+    }
+  }
+
+  private void copyToWitness(Context context) {
+    if (abreast) {
+      witnessWriter.copy(context);
+    }
+  }
+
+  void hear(Witness.Reply reply, Context context) {
+    witnessWriter.hear(reply, context);
+    reportedMarks.logNewStarts();
+    // Otherwise the next position goes with the next marks.
+    if (reply instanceof Witness.Superseded
+        || topologyStore.logged().epoch() > topologyStore.committed().epoch()) {
+      topologyStore.flush(context);
+    }
+    settleDoubts(context);
   }
 
   void confirmed(long number, Context context) {
+    confirmed = number;
+    settleDoubts(context);
+  }
+
+  /**
+   * A node may have read a topology in the witness that is not committed yet. While there can be
+   * one, the committed topology is enough for an election, but is not fresh enough to erase by.
+   */
+  private void settleDoubts(Context context) {
+    if (!witnessWriter.hasTriedOnce()) {
+      return;
+    }
+    boolean isLatest = topologyStore.logged().epoch() == topologyStore.committed().epoch();
     for (int node : List.copyOf(doubts.keySet())) {
       Doubt doubt = doubts.get(node);
-      if (doubt.confirmation() <= number) {
+      if (doubt.confirmation() <= confirmed) {
         doubts.remove(node);
-        tell(node, doubt.known(), Optional.of(doubt.incarnation()), context);
+        long start = doubt.incarnation();
+        Optional<Long> freshFor = isLatest ? Optional.of(start) : Optional.empty();
+        context.send(
+            DirectoryProtocol.HOST.at(node),
+            new DirectoryProtocol.MarkOnRecord(
+                start, reportedMarks.shownTo(node, start), news(doubt.known(), freshFor, context)));
       }
     }
   }
@@ -195,12 +268,17 @@ final class DirectoryLeader {
         nodeLiveness.tick(topologyStore.draft().members().size());
         movePlanner.tick();
         tasks.tick(context);
+        witnessWriter.tick();
+        settleDoubts(context);
         hailTheSilent(context);
         if (mayChange()) {
           reshardingExecutor.giveUpOnTheDead(context);
           movePlanner.plan(context);
-          AbsentNodeTracker.review(topologyStore, nodeLiveness, settings, context);
-          topologyStore.flush(context);
+          }
+        reportedMarks.log();
+        topologyStore.flush(context);
+        if (topologyStore.isIdle()) {
+          copyToWitness(context);
         }
         context.setTimer(Reminder.TICK, settings.tick());
       }
@@ -216,10 +294,15 @@ final class DirectoryLeader {
                 clusterMember.role() != ClusterMember.Role.REMOVED
                     && nodeLiveness.hasMissedAReport(clusterMember.id()))
         .forEach(
-            clusterMember -> tell(clusterMember.id(), topology.epoch(), Optional.empty(), context));
+            clusterMember -> tell(clusterMember.id(), topology.epoch(), context));
   }
 
+  /** A change that cannot reach the witness would only be begun later, when it may be unwanted. */
   private boolean mayChange() {
+    return mayWrite() && witnessWriter.problem().isEmpty();
+  }
+
+  private boolean mayWrite() {
     return abreast && topologyStore.hasRoom();
   }
 
@@ -250,8 +333,8 @@ final class DirectoryLeader {
                 context.send(DirectoryProtocol.HOST.at(clusterMember.id()), topologyUpdate));
   }
 
-  private void tell(int node, long since, Optional<Long> freshFor, Context context) {
-    context.send(DirectoryProtocol.HOST.at(node), news(since, freshFor, context));
+  private void tell(int node, long since, Context context) {
+ context.send(DirectoryProtocol.HOST.at(node), news(since, Optional.empty(), context));
   }
 
   private DirectoryProtocol.TopologyUpdate news(

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -36,8 +37,9 @@ public final class DirectoryProtocol {
    *
    * @param known the epoch of its chart
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
-   * @param unsure its incarnation, until it has had news that was proven fresh
+   * @param unsure its incarnation, until it has had news that was proven fresh and its start is logged
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
+   * @param mark its last durable one, once it has compared its disk with a {@link MarkOnRecord}
    */
   public record Heartbeat(
       int node,
@@ -45,7 +47,7 @@ public final class DirectoryProtocol {
       long known,
       long ready,
       Optional<Long> unsure,
-      List<Integer> kept)
+      List<Integer> kept, Optional<DiskMark> mark)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);
@@ -98,11 +100,20 @@ public final class DirectoryProtocol {
     }
   }
 
-  /** From a host that gets no answer from the directory, or is in its {@link TopologySync}. */
-  public record TopologyQuery(int node, long known, long incarnation) implements ToNodeAgent {}
+  /**
+   * For a start of a node that has said it is unsure, from a leader that has led since.
+   *
+   * @param mark the node's last. It is one of that start only once the directory has logged it
+   * @param news has every topology that had been acted on when the node started
+   */
+  public record MarkOnRecord(long start, Optional<DiskMark> mark, TopologyUpdate news)
+      implements ToNodeAgent {}
 
-  /** Answers a {@link TopologyQuery} of that incarnation with all that the node knows beyond it. */
-  public record TopologyReply(int node, long incarnation, TopologyUpdate news)
+  /** From a host that gets no answer from the directory. */
+  public record TopologyQuery(int node, long known) implements ToNodeAgent {}
+
+  /** Answers a {@link TopologyQuery} with all that the node knows beyond it. */
+  public record TopologyReply(int node, TopologyUpdate news)
       implements ToNodeAgent {}
 
   /** From a host, for the replica of the cited shard. See {@code Log.Corroborate}. */

@@ -16,12 +16,22 @@ public final class DirectoryRows {
   static final Bytes HELD = Bytes.of("held");
   static final Bytes NAMESAKES = Bytes.of("namesakes");
 
-  /** On a founder's disk until its first start, when its chart cannot be out of date. */
+  static final Bytes ROLLED_BACK = Bytes.of("old replicas");
+
+  /** A node's {@link MarkHistory}, and in the directory's table the {@link LoggedMarks}. */
+  static final Bytes MARKS = Bytes.of("disk marks");
+
+  static final Bytes UNWITNESSED = Bytes.of("unwitnessed");
+
+  /** The position of the directory's next record in the witness. */
+  static final Bytes POSITION = Bytes.of("position");
+
+  /** On a founder's disk until its first mark. */
   static final Bytes UNUSED = Bytes.of("unused");
 
   static final Bytes ERAS = Bytes.of("eras");
 
-  private static final Bytes SETTINGS = Bytes.of("settings");
+  static final Bytes SETTINGS = Bytes.of("settings");
   private static final Bytes MEMBERS = Bytes.of("m");
   private static final Bytes GROUPS = Bytes.of("g");
   private static final Bytes RECEIPTS = Bytes.of("r");

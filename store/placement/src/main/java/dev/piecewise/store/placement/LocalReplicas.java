@@ -28,6 +28,15 @@ final class LocalReplicas {
   /** Stored: those that are of an abandoned history, whose ids the cluster has given to others. */
   private final TreeSet<Integer> namesakes = new TreeSet<>();
 
+  /** Those that were held when the node started, and have not been erased since. */
+  private final TreeSet<Integer> found = new TreeSet<>();
+
+  /** Stored: those whose disks have gone back, until each has stored that itself. */
+  private final TreeSet<Integer> rolledBack = new TreeSet<>();
+
+  /** Those of them that have been told. */
+  private final TreeSet<Integer> toldOfRollback = new TreeSet<>();
+
   /** What those running ones that are listed were last told. */
   private final TreeMap<Integer, ReplicaLifecycle.ListedInTopology> listed = new TreeMap<>();
 
@@ -57,6 +66,33 @@ final class LocalReplicas {
     }
     if (context.disk().get(DirectoryRows.NAMESAKES) instanceof List<?> stored) {
       stored.forEach(group -> namesakes.add((Integer) group));
+    }
+    if (context.disk().get(DirectoryRows.ROLLED_BACK) instanceof List<?> stored) {
+      stored.forEach(group -> rolledBack.add((Integer) group));
+    }
+    found.addAll(held);
+  }
+
+  /** The row to store along with the first mark after an old disk. */
+  Disk.Put markRolledBack() {
+    rolledBack.addAll(found);
+    return rolledBackRow();
+  }
+
+  /** Must come before {@link #list}, so that no replica counts on a disk that has gone back. */
+  void tellOfRollback(Context context) {
+    for (int group : rolledBack) {
+      if (isStaying(group) && toldOfRollback.add(group)) {
+        context.send(tenant(group, context), new ReplicaLifecycle.DiskRolledBack());
+      }
+    }
+  }
+
+  /** The replica has stored its rollback, or has been erased. */
+  void forgetRollback(int group, Context context) {
+    toldOfRollback.remove(group);
+    if (rolledBack.remove(group)) {
+      context.disk().write(List.of(rolledBackRow()));
     }
   }
 
@@ -161,6 +197,8 @@ final class LocalReplicas {
     running.remove(group);
     listed.remove(group);
     superseded.remove(group);
+    found.remove(group);
+    forgetRollback(group, context);
     if (namesakes.remove(group)) {
       context.disk().write(List.of(namesakesRow()));
     }
@@ -182,6 +220,10 @@ final class LocalReplicas {
 
   private Disk.Put row() {
     return new Disk.Put(DirectoryRows.HELD, List.copyOf(held));
+  }
+
+  private Disk.Put rolledBackRow() {
+    return new Disk.Put(DirectoryRows.ROLLED_BACK, List.copyOf(rolledBack));
   }
 
   private Disk.Put namesakesRow() {

@@ -113,7 +113,6 @@ final class MovePlanner {
         .filter(
             replicaGroup ->
                 nodeLoads
-                    .forGroup(replicaGroup.id())
                     .spareBesides(replicaGroup.members())
                     .isEmpty())
         .toList();
@@ -144,7 +143,6 @@ final class MovePlanner {
         .flatMap(
             replicaGroup ->
                 nodeLoads
-                    .forGroup(replicaGroup.id())
                     .mend(replicaGroup.members(), mayStay)
                     .filter(
                         to ->

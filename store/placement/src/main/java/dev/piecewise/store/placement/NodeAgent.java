@@ -38,10 +38,10 @@ import java.util.TreeSet;
  * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
  * surplus replica also stays until the shard is heard to serve, since it may be the last.
  *
- * <p>An old disk may also hold a replica of a group that has left this node. Were its fellows'
- * disks old too, they would take each other for the group after a power cut. So a replica is told
- * that it is {@linkplain ReplicaLifecycle.ListedInTopology listed} only once the host is sure, or
- * has completed a {@link TopologySync}.
+ * <p>An old disk may also lack writes, or hold a replica of a group that has left this node. Were
+ * its peers' disks old too, they would take each other for the group after a power cut. So a
+ * replica is told that it is {@linkplain ReplicaLifecycle.ListedInTopology listed} only once the
+ * node has passed its {@link RestartCheck}.
  *
  * <p>A disk may even be from a history that the cluster has abandoned. {@link TopologyTimelines}
  * keep its chart from spreading, and the directory then has it replaced. If a recovery has left
@@ -58,13 +58,13 @@ public final class NodeAgent implements Machine<Object> {
    * What a host is told when its node starts.
    *
    * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
-   * @param foundingConfirmed whether the operator, or most nodes, have named its folder's founding
+   * @param place names its folder and its address, which a copy of its disk does not keep
    * @param readers the node's coordinators
    * @param tables the groups of which the node has ever stored a table
    */
   public record Setting(
       Topology seed,
-      boolean foundingConfirmed,
+      long place,
       ClusterMember.Addresses addresses,
       List<Ref<ShardMap>> readers,
       List<Ref<Topology>> watchers,
@@ -75,8 +75,6 @@ public final class NodeAgent implements Machine<Object> {
    *
    * @param informed whether it has learned a chart no older than its start, and has acted on it
    * @param sure whether the directory has served since its start
-   * @param awaited the nodes that its {@link TopologySync} waits for, until it has such a chart
-   * @param strangers those of them that have answered with another history
    * @param groups those that it has a replica of and should
    * @param start the name of this start, for {@link DirectoryProtocol.Resume}
    * @param witness where it takes the witness to be
@@ -86,8 +84,7 @@ public final class NodeAgent implements Machine<Object> {
       Topology chart,
       boolean informed,
       boolean sure,
-      List<Integer> awaited,
-      List<Integer> strangers,
+      
       List<Integer> groups,
       DiskVerdict disk,
       long start,
@@ -119,11 +116,11 @@ public final class NodeAgent implements Machine<Object> {
   /** Whether it has stored the chart of another history, and only waits for its node to restart. */
   private boolean replaced;
 
-  /** Null once its chart is known to be no older than this start. */
-  private TopologySync sync;
+  private DiskMarks diskMarks;
+  private RestartCheck restartCheck;
 
-  /** The epoch of its chart at that moment. */
-  private long syncedAt = Long.MAX_VALUE;
+  /** The epoch of its topology when it passed that check. */
+  private long passedAt = Long.MAX_VALUE;
 
   /** The directory's leader, if it has spoken since the last tick. */
   private int leader = DirectoryProtocol.HEARSAY;
@@ -146,18 +143,19 @@ public final class NodeAgent implements Machine<Object> {
   }
 
   public Status status() {
-    List<Integer> awaited = sync == null ? List.of() : sync.awaited(topology);
+    if (restartCheck == null) {
+      return new Status(topology, false, false, List.of(), DiskVerdict.WAITING, start, Witness.NONE, Optional.empty());
+    }
+    DiskVerdict verdict = diskMarks.verdict();
     return new Status(
         topology,
-        ready >= syncedAt,
+        ready >= passedAt,
         sure,
-        awaited,
-        sync == null ? List.of() : sync.strangers(),
         localReplicas.staying(),
-        sync == null ? DiskVerdict.CURRENT : DiskVerdict.WAITING,
+        verdict == DiskVerdict.CURRENT && !hasPassed() ? DiskVerdict.WAITING : verdict,
         start,
-        topology.withFoundingWitness(setting.seed().witness()).witness(),
-        Optional.empty());
+        restartCheck.witness(topology),
+        restartCheck.problem());
   }
 
   @Override
@@ -168,22 +166,14 @@ public final class NodeAgent implements Machine<Object> {
     topologyTimelines = DirectoryRows.erasIn(rows);
     durable = topology.epoch();
     localReplicas.recover(context);
-    boolean firstStart = context.disk().get(DirectoryRows.UNUSED) != null;
-    if (firstStart) {
-      context.disk().write(List.of(new Disk.Delete(DirectoryRows.UNUSED)));
-    }
-    int leastTicks = firstStart ? 0 : settings.syncTicks();
-    sync =
-        new TopologySync(
-            setting.seed(), context.self().node(), leastTicks, setting.foundingConfirmed());
+    diskMarks = new DiskMarks(localReplicas, setting.place(), rows.isEmpty(), context.disk());
+    restartCheck = new RestartCheck(diskMarks, setting.seed().witness(), settings.directoryTicks());
     if (!topology.equals(Topology.NONE)) {
       settle(context);
       publish(context);
     }
-    finishSyncIfDue(context);
-    // Other nodes give the directory one tick to answer first.
-    if (sync != null && directory().contains(context.self().node())) {
-      sync.askAll(topology, context);
+    if (context.disk().get(DirectoryRows.UNUSED) != null) {
+      restartCheck.beginAsFounder(topology, context);
     }
     report(context);
     tellOutsiders(context);
@@ -196,61 +186,47 @@ public final class NodeAgent implements Machine<Object> {
       return;
     }
     switch (message) {
-      case DirectoryProtocol.TopologyUpdate topologyUpdate
-          when isGivenUp(topologyUpdate.leader(), topologyUpdate) ->
-          outsiders.add(topologyUpdate.leader());
+      case DirectoryProtocol.TopologyUpdate topologyUpdate -> hearLeader(topologyUpdate, context);
+      case DirectoryProtocol.MarkOnRecord(long asker, var mark, var news) -> {
+        boolean caughtUp = hearLeader(news, context);
+        if (asker == start && !replaced && !isGivenUp(news.leader(), news)) {
+          boolean wasReporting = restartCheck.markToReport().isPresent();
+          restartCheck.hearDirectory(mark, caughtUp, context);
+          settle(context);
+          if (!wasReporting && restartCheck.markToReport().isPresent()) {
+            report(context);
+          }
+        }
+      }
+      case Witness.Reply reply -> {
+        restartCheck
+            .hearWitness(reply, topology, context)
+            .ifPresent(changes -> adopt(changes, topologyTimelines, context));
+        settle(context);
+      }
       case DirectoryProtocol.TopologyReply reply when isGivenUp(reply.node(), reply.news()) ->
           outsiders.add(reply.node());
-      case DirectoryProtocol.TopologyUpdate topologyUpdate -> {
-        topologyUpdate.changes().group(ReplicaGroup.DIRECTORY).stream()
-            .flatMap(directory -> directory.hosts().stream())
-            .filter(node -> isGivenUp(node, topologyUpdate))
-            .forEach(outsiders::add);
-        hear(topologyUpdate, false, context);
-      }
-      case DirectoryProtocol.TopologyQuery(int node, long known, long incarnation) -> {
+      case DirectoryProtocol.TopologyReply reply -> hear(reply.news(), context);
+      case DirectoryProtocol.TopologyQuery(int node, long known) -> {
         if (topology.isRecovered() && topology.isOutsider(node)) {
           outsiders.add(node);
         }
-        var reply =
-            new DirectoryProtocol.TopologyReply(context.self().node(), incarnation, hearsay(known));
+        var reply = new DirectoryProtocol.TopologyReply(context.self().node(), hearsay(known));
         context.send(DirectoryProtocol.HOST.at(node), reply);
-        // A host without a chart may have had this node's answer before it had one.
-        if (sync != null && (known == topology.epoch() || !topology.equals(Topology.NONE))) {
-          sync.askBack(node, topology, context);
-        } else if (known > topology.epoch()) {
-          TopologySync.ask(node, topology, context);
-        }
-      }
-      case DirectoryProtocol.TopologyReply reply -> {
-        TopologyTimelines theirs = reply.news().eras();
-        boolean outvoted =
-            sync != null
-                && reply.incarnation() == context.incarnation()
-                && theirs.isYoungerThan(topologyTimelines)
-                && !theirs.yieldsTo(topologyTimelines, topology)
-                && sync.noteYounger(reply.node());
-        boolean caughtUp = hear(reply.news(), outvoted, context);
-        if (sync != null) {
-          sync.noteEra(reply.node(), topologyTimelines.includes(theirs));
-        }
-        if (caughtUp && reply.incarnation() == context.incarnation()) {
-          if (sync != null && topology.equals(Topology.NONE)) {
-            sync.noteBlank(reply.node());
-          }
-          stopWaitingFor(List.of(reply.node()), context);
+        if (known > topology.epoch()) {
+          askForTopology(node, context);
         }
       }
       case DirectoryProtocol.Resume(long seen, long epoch) -> {
-        if (seen == start && epoch <= topology.epoch() && sync != null) {
-          sync = null;
-          syncedAt = topology.epoch();
-          settle(context);
+        if (seen == start && epoch <= topology.epoch()) {
+          resume(context);
         }
       }
       case DirectoryProtocol.NodesLost(List<Integer> nodes) -> {
         rollbackDetector.stopWaitingFor(nodes);
-        stopWaitingFor(nodes, context);
+        if (restartCheck.problem().isPresent()) {
+          resume(context);
+        }
       }
       case DirectoryProtocol.ReplaceDirectory(long epoch, List<Integer> members)
           when epoch == topology.epoch()
@@ -283,6 +259,7 @@ public final class NodeAgent implements Machine<Object> {
         localReplicas.supersede(shard, topology, context.self().node());
         settle(context);
       }
+      case ReplicaLifecycle.RollbackStored(int group) -> localReplicas.forgetRollback(group, context);
       case ReplicaLifecycle.HistoryDiverged(int group) ->
           localReplicas.dismiss(group, true, context);
       case ReplicaLifecycle.DependenciesUnverified(int group, List<LogDependency> cited) ->
@@ -325,7 +302,7 @@ public final class NodeAgent implements Machine<Object> {
   public void remind(Object reminder, Context context) {
     switch (reminder) {
       case Replaced() -> setting.watchers().forEach(watcher -> context.send(watcher, topology));
-      case Stored _, Tick _ when replaced -> {}
+      case Stored _, Tick _, DiskMarks.Synced _ when replaced -> {}
       case DependencyVerifier.Round() -> dependencyVerifier.round(topology, context);
       case RollbackDetector.Count() -> rollbackDetector.count(topology, context);
       case Stored(long epoch) -> {
@@ -333,17 +310,23 @@ public final class NodeAgent implements Machine<Object> {
         settle(context);
         report(context);
       }
+      case DiskMarks.Synced synced -> {
+        diskMarks.onSynced(synced);
+        restartCheck.onMarkSynced(topology, context);
+        if (!hasPassed()) {
+          settle(context);
+        }
+        report(context);
+      }
       case Tick() -> {
         reportedTo = leader;
         leader = DirectoryProtocol.HEARSAY;
-        report(context);
+        if (!diskMarks.advance(context)) {
+          report(context);
+        }
         tellOutsiders(context);
-        if (sync != null) {
-          sync.tick();
-          takeTheSeedIfNobodyHasAChart(context);
-          sync.askAll(topology, context);
-          finishSyncIfDue(context);
-        } else if (reportedTo == DirectoryProtocol.HEARSAY) {
+        restartCheck.tick(topology, context);
+        if (reportedTo == DirectoryProtocol.HEARSAY) {
           askAround(context);
         }
         context.setTimer(reminder, settings.tick());
@@ -373,12 +356,23 @@ public final class NodeAgent implements Machine<Object> {
         .anyMatch(it -> it.id() == known.id() && !it.addresses().equals(known.addresses()));
   }
 
-  /** Returns whether its chart is now at least as recent as the news. */
-  private boolean hear(
-      DirectoryProtocol.TopologyUpdate topologyUpdate, boolean outvoted, Context context) {
+  /** Returns whether its topology is now at least as recent as the news. */
+  private boolean hearLeader(DirectoryProtocol.TopologyUpdate news, Context context) {
+    if (isGivenUp(news.leader(), news)) {
+      outsiders.add(news.leader());
+      return false;
+    }
+    news.changes().group(ReplicaGroup.DIRECTORY).stream()
+        .flatMap(directory -> directory.hosts().stream())
+        .filter(node -> isGivenUp(node, news))
+        .forEach(outsiders::add);
+    return hear(news, context);
+  }
+
+  private boolean hear(DirectoryProtocol.TopologyUpdate topologyUpdate, Context context) {
     boolean isFresh = topologyUpdate.freshFor().equals(Optional.of(context.incarnation()));
     boolean overrules =
-        (isFresh || outvoted)
+        isFresh
             && topologyUpdate.isWhole()
             && !topologyUpdate.eras().yieldsTo(topologyTimelines, topology);
     boolean isLater = topology.epoch() < topologyUpdate.changes().epoch();
@@ -415,7 +409,6 @@ public final class NodeAgent implements Machine<Object> {
       sure = true;
       settle(context);
     }
-    finishSyncIfDue(context);
     if (topologyUpdate.leader() != DirectoryProtocol.HEARSAY) {
       leader = topologyUpdate.leader();
       if (topologyUpdate.changes().epoch() < topology.epoch()
@@ -433,27 +426,16 @@ public final class NodeAgent implements Machine<Object> {
     return caughtUp;
   }
 
-  /** A host without a chart starts no replica, not even one of the directory, which has a chart. */
-  private void takeTheSeedIfNobodyHasAChart(Context context) {
-    if (topology.equals(Topology.NONE) && sync.mayTakeTheSeed()) {
-      context.mark("founding chart taken");
-      adopt(setting.seed(), topologyTimelines, context);
-    }
-  }
-
-  private void stopWaitingFor(List<Integer> nodes, Context context) {
-    if (sync != null) {
-      nodes.forEach(sync::stopWaitingFor);
-      finishSyncIfDue(context);
-    }
-  }
-
-  private void finishSyncIfDue(Context context) {
-    if (sync != null && (sure || sync.isComplete(topology))) {
-      sync = null;
-      syncedAt = topology.epoch();
+  private void resume(Context context) {
+    if (!restartCheck.hasPassed() && !topology.equals(Topology.NONE)) {
+      context.mark("resumed by an operator");
+      restartCheck.resume(context);
       settle(context);
     }
+  }
+
+  private boolean hasPassed() {
+    return passedAt != Long.MAX_VALUE;
   }
 
   private void adopt(Topology changes, TopologyTimelines itsEras, Context context) {
@@ -492,13 +474,17 @@ public final class NodeAgent implements Machine<Object> {
 
   /** Acts only on a durable chart, so that a replica which has run is restarted after a crash. */
   private void settle(Context context) {
-    if (durable != topology.epoch()) {
+    if (durable != topology.epoch() || topology.equals(Topology.NONE)) {
       return;
     }
     if (localReplicas.admit(topology, context)) {
       ready = durable;
     }
-    if (sync == null) {
+    localReplicas.tellOfRollback(context);
+    if (!hasPassed() && restartCheck.hasPassed()) {
+      passedAt = topology.epoch();
+    }
+    if (hasPassed()) {
       localReplicas.list(topology, context);
     }
     if (sure) {
@@ -518,19 +504,18 @@ public final class NodeAgent implements Machine<Object> {
         tell(new DirectoryProtocol.StrayTables(strays), context);
       }
     }
-    Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
+    Optional<Long> unsure = sure && restartCheck.isLogged() ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
         new DirectoryProtocol.Heartbeat(
-            self, setting.addresses(), topology.epoch(), ready, unsure, kept),
+            self, setting.addresses(), topology.epoch(), ready, unsure, kept, restartCheck.markToReport()),
         context);
   }
 
   /**
    * A removed node may boot from an old disk on which it knows only other removed nodes, and would
-   * then take the silence for a power cut. It must hear better before its {@link TopologySync}
-   * ends. Every host tells it, since it may reach only one. A node of a history that was given up
+   * then take the silence for a power cut. Every host tells it, since it may reach only one. A node of a history that was given up
    * believes only the directory, so it is told where that is.
    */
   private void tellOutsiders(Context context) {
@@ -548,8 +533,14 @@ public final class NodeAgent implements Machine<Object> {
     int nodes = nodes();
     if (nodes > 1) {
       int other = (self + 1 + context.choose(nodes - 1)) % nodes;
-      TopologySync.ask(other, topology, context);
+      askForTopology(other, context);
     }
+  }
+
+  private void askForTopology(int node, Context context) {
+    context.send(
+        DirectoryProtocol.HOST.at(node),
+        new DirectoryProtocol.TopologyQuery(context.self().node(), topology.epoch()));
   }
 
   private int nodes() {

@@ -46,7 +46,7 @@ final class NodeLoads {
                 clusterMember ->
                     clusterMember.role() == ClusterMember.Role.HOLDER
                         && usable.test(clusterMember.id()))
-            .filter(clusterMember -> !clusterMember.isAway())
+            
             .map(ClusterMember::id)
             .sorted(Comparator.comparing(node -> replicas[node]))
             .toList();
@@ -65,13 +65,7 @@ final class NodeLoads {
     return new NodeLoads(this, usable);
   }
 
-  /** With only those nodes free that may hold this group: see {@link AbsentNodeTracker}. */
-  NodeLoads forGroup(int id) {
-    return id == ReplicaGroup.DIRECTORY
-        ? only(
-            node -> topology.member(node).orElseThrow().presence() == ClusterMember.Presence.STEADY)
-        : this;
-  }
+  
 
   /** How many members each group should have. */
   int groupSize() {

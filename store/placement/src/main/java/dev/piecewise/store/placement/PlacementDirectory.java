@@ -1,5 +1,7 @@
 package dev.piecewise.store.placement;
 
+import java.util.Optional;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -22,16 +24,16 @@ import java.util.List;
 public final class PlacementDirectory implements Machine<Object> {
   /** What a directory serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT);
+      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT, Witness.CLIENT);
 
-  /** The types that it puts in its table. A host stores some of them too. */
+  /** The types that it puts in its table, and that a node's agent stores. */
   public static final List<Class<?>> STORED =
       List.of(
           ClusterMember.class,
           ReplicaGroup.class,
           ClusterSettings.class,
           ChangeRecord.class,
-          TopologyTimelines.class);
+          TopologyTimelines.class, UnwitnessedChanges.class, LoggedMarks.class, MarkHistory.class);
 
   private final Topology founding;
   private final PlacementSettings settings;
@@ -52,13 +54,18 @@ public final class PlacementDirectory implements Machine<Object> {
     return directoryLeader != null;
   }
 
+  /** While it leads: why its last record is not in the witness. No change begins meanwhile. */
+  public Optional<String> witnessProblem() {
+    return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
+  }
+
   @Override
   public void receive(Object message, Context context) {
     switch (message) {
       case Table.Reply reply -> hearTable(reply, context);
       case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->
           origins = recoveredFromDisks.origins();
-      case DirectoryProtocol.ToDirectory _, Resharding.Report _ when directoryLeader == null -> {}
+      case DirectoryProtocol.ToDirectory _, Resharding.Report _, Witness.Reply _ when directoryLeader == null -> {}
       case DirectoryProtocol.Heartbeat heartbeat -> {
         directoryLeader.hear(heartbeat, context);
         directoryLeader.beginEraIfDue(origins, context);
@@ -67,6 +74,7 @@ public final class PlacementDirectory implements Machine<Object> {
           directoryLeader.take(ask, context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
           directoryLeader.hear(reachabilityProbe);
+      case Witness.Reply reply -> directoryLeader.hear(reply, context);
       case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->
           directoryLeader.recall(fullTopology, context);

@@ -9,8 +9,7 @@ import java.util.Optional;
  *
  * @param tick how often a host reports
  * @param resend how often an order is repeated
- * @param syncTicks the least time that a restarted node's {@link TopologySync} takes. Nodes that
- *     its disk does not name can reach it meanwhile
+ * @param directoryTicks how long a restarted node waits for the directory before it asks the witness
  * @param replicas how many a group should have, if there are enough nodes
  * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
  *     kept for operators
@@ -20,7 +19,7 @@ public record PlacementSettings(
     Duration tick,
     Duration resend,
     Patience patience,
-    int syncTicks,
+    int directoryTicks,
     int replicas,
     int mostTasks,
     int mostReceipts) {
@@ -41,9 +40,7 @@ public record PlacementSettings(
         Duration.ofSeconds(1),
         Duration.ofMillis(200),
         new Patience(
-            Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds),
-        3,
-        3,
+            Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds), 2, 3,
         16,
         1024);
   }

@@ -235,7 +235,6 @@ final class ReshardingExecutor {
       if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Moving
           && (aimedAtTheDead || tasks.hasAnUnreachedNewcomer(replicaGroup))) {
         new NodeLoads(topologyStore.draft(), nodeLiveness::isUp, settings.replicas())
-            .forGroup(replicaGroup.id())
             .only(node -> aimedAtTheDead || !tasks.isShunned(node))
             .mend(replicaGroup.members(), node -> !nodeLiveness.isDead(node))
             .ifPresent(

@@ -1,5 +1,8 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.machine.Require;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
@@ -19,22 +22,30 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The directory's table during one reign: the chart as committed, and a draft that runs ahead of it
- * by the writes which are on their way. All that one handler changes is one write.
+ * The directory's table while one replica leads. A change of the topology is first in the
+ * <em>draft</em>, then <em>logged</em> as {@link UnwitnessedChanges}, and <em>committed</em> by a
+ * second write once the witness has it. Only then is anyone told. Without a witness, one write does
+ * both. All that one handler changes is one write.
  */
 final class TopologyStore {
   /** Beyond this, only the tasks that are under way may add writes, and they are few. */
   private static final int MOST_UNWRITTEN = 64;
 
+  /** What the table holds after some write. */
+  private record Contents(
+      Topology committed, Topology logged, TopologyTimelines eras, LoggedMarks marks, long position) {}
+
   /** A write on its way, with what it will make true and what may then be said. */
-  private record Unwritten(
-      Topology chart, TopologyTimelines eras, List<DirectoryProtocol.ForwardedReply> answers) {}
+  private record Unwritten(Contents contents, List<DirectoryProtocol.ForwardedReply> answers) {}
+
+  /** An answer that rests on the topology of this epoch. */
+  private record HeldAnswer(long epoch, DirectoryProtocol.ForwardedReply reply) {}
 
   private final long reign;
   private final int mostReceipts;
   private final Deque<Unwritten> unwritten = new ArrayDeque<>();
   private final List<Disk.Change> edits = new ArrayList<>();
-  private final List<DirectoryProtocol.ForwardedReply> answers = new ArrayList<>();
+  private final List<HeldAnswer> answers = new ArrayList<>();
 
   /** By serial. */
   private final TreeMap<Long, ChangeRecord> receipts = new TreeMap<>();
@@ -42,26 +53,81 @@ final class TopologyStore {
   /** By id, who last asked for each change that is under way. */
   private final TreeMap<Long, Ref<Placement.Answer>> askers = new TreeMap<>();
 
-  private Topology committed;
+  /** After the last write that was acknowledged. */
+  private Contents written;
+
+  /** After the last that was sent. */
+  private Contents sent;
+
   private Topology draft;
-  private TopologyTimelines committedEras;
+
+  /** The latest topology that the witness is known to have. */
+  private Topology witnessed;
+
   private TopologyTimelines draftEras;
+  private LoggedMarks draftMarks;
+  private long draftPosition;
   private long writes;
   private long confirmations;
 
   TopologyStore(long reign, Topology founding, List<Disk.Row> rows, PlacementSettings settings) {
     this.reign = reign;
     mostReceipts = settings.mostReceipts();
-    committed = DirectoryRows.chartIn(rows, founding);
-    draft = committed;
-    committedEras = DirectoryRows.erasIn(rows);
-    draftEras = committedEras;
+    witnessed = DirectoryRows.chartIn(rows, founding);
+    draft =
+        DirectoryRows.valuesIn(rows, UnwitnessedChanges.class).stream()
+            .map(UnwitnessedChanges::changes)
+            .reduce(witnessed, Topology::with);
+    draftEras = DirectoryRows.erasIn(rows);
+    draftMarks = DirectoryRows.valuesIn(rows, LoggedMarks.class).stream().findAny().orElse(LoggedMarks.NONE);
+    draftPosition = DirectoryRows.valuesIn(rows, Long.class).stream().findAny().orElse(1L);
+    written = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
+    sent = written;
+    // A later leader may be on a node that has joined, and knows no founding witness.
+    if (DirectoryRows.valuesIn(rows, ClusterSettings.class).isEmpty()) {
+      founding.settings().ifPresent(it -> edits.add(new Disk.Put(DirectoryRows.SETTINGS, it)));
+    }
     DirectoryRows.valuesIn(rows, ChangeRecord.class)
         .forEach(changeRecord -> receipts.put(changeRecord.serial(), changeRecord));
   }
 
+  /** The topology that nodes and shards may be told. */
   Topology committed() {
-    return committed;
+    return written.committed();
+  }
+
+  /** The latest that the witness may have. */
+  Topology logged() {
+    return written.logged();
+  }
+
+  LoggedMarks loggedMarks() {
+    return written.marks();
+  }
+
+  WitnessRecord loggedRecord() {
+    return new WitnessRecord(written.position(), written.logged(), written.marks().marks());
+  }
+
+  boolean isPositionLogged() {
+    return written.position() == draftPosition;
+  }
+
+  void usePositionAfter(long taken) {
+    draftPosition = Math.max(draftPosition, taken + 1);
+  }
+
+  void onWitnessed(Topology topology) {
+    Require.that(topology.epoch() <= logged().epoch(), "only what is logged goes to the witness");
+    witnessed = topology.epoch() > witnessed.epoch() ? topology : witnessed;
+  }
+
+  void put(LoggedMarks marks) {
+    draftMarks = marks;
+  }
+
+  boolean isIdle() {
+    return unwritten.isEmpty();
   }
 
   Topology draft() {
@@ -69,7 +135,7 @@ final class TopologyStore {
   }
 
   TopologyTimelines committedEras() {
-    return committedEras;
+    return written.eras();
   }
 
   TopologyTimelines draftEras() {
@@ -88,19 +154,7 @@ final class TopologyStore {
   }
 
   void putMember(int id, ClusterMember.Addresses addresses, ClusterMember.Role role) {
-    ClusterMember.Presence presence =
-        draft.member(id).map(ClusterMember::presence).orElse(ClusterMember.Presence.STEADY);
-    put(new ClusterMember(id, draft.epoch() + 1, addresses, role, presence));
-  }
-
-  void putPresence(ClusterMember clusterMember, ClusterMember.Presence presence) {
-    put(
-        new ClusterMember(
-            clusterMember.id(),
-            draft.epoch() + 1,
-            clusterMember.addresses(),
-            clusterMember.role(),
-            presence));
+    put(new ClusterMember(id, draft.epoch() + 1, addresses, role));
   }
 
   private void put(ClusterMember clusterMember) {
@@ -119,7 +173,7 @@ final class TopologyStore {
   void skipEpochs() {
     long epoch = draft.epoch() + Topology.EPOCHS_SKIPPED;
     ClusterMember any = draft.members().getFirst();
-    put(new ClusterMember(any.id(), epoch, any.addresses(), any.role(), any.presence()));
+    put(new ClusterMember(any.id(), epoch, any.addresses(), any.role()));
   }
 
   /** Whether there has been a recovery, so that the chart may lack splits that were made. */
@@ -136,14 +190,14 @@ final class TopologyStore {
 
   /** Takes a later chart, in which open requests may have ended. Their clients will ask anew. */
   void restore(Topology later) {
-    put(later);
+    put(later.since(draft.epoch()));
     open().forEach(this::forget);
     askers.clear();
   }
 
   private void put(Topology change) {
     draft = draft.with(change);
-    edits.addAll(DirectoryRows.of(change));
+    
   }
 
   /** Answers a request that has been taken before, now or when it ends. False if it is new. */
@@ -214,27 +268,62 @@ final class TopologyStore {
   private void answerIfEnded(ChangeRecord changeRecord) {
     if (changeRecord.outcome().isPresent() && askers.containsKey(changeRecord.id())) {
       var answer = new Placement.Answer(changeRecord.id(), changeRecord.outcome().get());
-      answers.add(new DirectoryProtocol.ForwardedReply(askers.remove(changeRecord.id()), answer));
+      var reply = new DirectoryProtocol.ForwardedReply(askers.remove(changeRecord.id()), answer);
+      // A client asks again and again while the witness is out of reach.
+      if (answers.stream().noneMatch(held -> held.reply().equals(reply))) {
+        answers.add(new HeldAnswer(draft.epoch(), reply));
+      }
     }
   }
 
-  /** Writes the edits. An answer goes out once everything before it has been written. */
+  /** Writes what has changed. An answer goes out once everything before it has been committed. */
   void flush(Context context) {
-    if (!edits.isEmpty() || (!answers.isEmpty() && !unwritten.isEmpty())) {
+    if (draft.witness().equals(Witness.NONE)) {
+      witnessed = draft;
+    }
+    List<DirectoryProtocol.ForwardedReply> due =
+        answers.stream().filter(this::isDue).map(HeldAnswer::reply).toList();
+    answers.removeIf(this::isDue);
+    addRows();
+    if (!edits.isEmpty() || (!due.isEmpty() && !unwritten.isEmpty())) {
       ask(new Table.Write(reign, ++writes, edits), context);
-      unwritten.add(new Unwritten(draft, draftEras, List.copyOf(answers)));
+      sent = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
+      unwritten.add(new Unwritten(sent, due));
     } else {
-      answers.forEach(answer -> send(answer, context));
+      due.forEach(answer -> send(answer, context));
     }
     edits.clear();
-    answers.clear();
   }
 
-  /** The oldest write has committed. Returns the answers that waited for it. */
+  private boolean isDue(HeldAnswer answer) {
+    return answer.epoch() <= witnessed.epoch();
+  }
+
+  private void addRows() {
+    boolean commits = witnessed.epoch() > sent.committed().epoch();
+    if (commits) {
+      edits.addAll(DirectoryRows.of(witnessed.since(sent.committed().epoch())));
+    }
+    if (draft.epoch() > witnessed.epoch()) {
+      if (commits || draft.epoch() > sent.logged().epoch()) {
+        var changes = new UnwitnessedChanges(draft.since(witnessed.epoch()));
+        edits.add(new Disk.Put(DirectoryRows.UNWITNESSED, changes));
+      }
+    } else if (sent.logged().epoch() > sent.committed().epoch()) {
+      edits.add(new Disk.Delete(DirectoryRows.UNWITNESSED));
+    }
+    if (!draftMarks.equals(sent.marks())) {
+      edits.add(new Disk.Put(DirectoryRows.MARKS, draftMarks));
+    }
+    if (draftPosition != sent.position()) {
+      edits.add(new Disk.Put(DirectoryRows.POSITION, draftPosition));
+    }
+  }
+
+  /** The oldest write has been acknowledged. Returns the answers that waited for it. */
   List<DirectoryProtocol.ForwardedReply> written() {
     Unwritten write = unwritten.removeFirst();
-    committed = write.chart();
-    committedEras = write.eras();
+    written = write.contents();
     return write.answers();
   }
 

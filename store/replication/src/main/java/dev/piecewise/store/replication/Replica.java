@@ -190,6 +190,7 @@ public final class Replica implements Machine<Object> {
       case Plain.ROOM_AWAITED -> {}
       case Plain.GATHERED -> leader.release(context);
       case Plain.RESTART_SYNCED -> restart.onSynced();
+      case Plain.ROLLBACK_SYNCED -> context.send(context.self(Log.OWNER), new Log.RollbackStored());
       case Plain.ENTRIES_SYNCED -> onSynced(context);
       case ReplicaTimer.Refilled(var cleared) -> {
         log.onRefilled();
@@ -241,6 +242,12 @@ public final class Replica implements Machine<Object> {
       case Log.ListedInTopology listing -> {
         self.becomeListed(listing);
         onStandingChanged(context);
+      }
+      case Log.DiskRolledBack() -> {
+        if (self.witness().isSuspect()) {
+          log.markRolledBack(context.disk());
+        }
+        context.disk().sync(Plain.ROLLBACK_SYNCED);
       }
       case Log.VerifyDependency(var origin, int node) -> {
         if (log.members().includes(self.node())) {

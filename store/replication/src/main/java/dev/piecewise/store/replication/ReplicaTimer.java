@@ -16,6 +16,7 @@ sealed interface ReplicaTimer {
     ENTRIES_SYNCED,
     /** A crash would now resume the {@link ForcedRestart}. */
     RESTART_SYNCED,
+    ROLLBACK_SYNCED,
     /** A retired replica has durably erased its entries. */
     ERASED
   }

@@ -25,6 +25,7 @@ final class StoredLog {
   private static final Bytes FLOOR = Bytes.of("floor");
   private static final Bytes REFILLING = Bytes.of("refilling");
   private static final Bytes PLACE = Bytes.of("place");
+  private static final Bytes ROLLED_BACK = Bytes.of("rolled back");
   private static final Bytes COMMITTED_ORIGIN = Bytes.of("origin");
 
   /** The place of a replica whose disk is never copied. */
@@ -62,7 +63,7 @@ final class StoredLog {
   private final long place;
 
   /**
-   * Whether this log was last cleared at another place. The original may have gone on, or may still
+   * Whether this log was last cleared at another place, or its disk has gone back since. The original may have gone on, or may still
    * be running, so a copy proves no more than a log that is refilling.
    */
   private boolean copied;
@@ -95,6 +96,7 @@ final class StoredLog {
     if (!copied && place != ANYWHERE) {
       disk.put(PLACE, place);
     }
+    copied |= disk.get(ROLLED_BACK) != null;
     committedOrigin = disk.get(COMMITTED_ORIGIN) instanceof Long index ? index : 0;
     durable = last;
     commit = base.index();
@@ -155,11 +157,19 @@ final class StoredLog {
     return place;
   }
 
+  /** Makes the log count as a copy. One that is blank, or being cleared, has nothing to doubt. */
+  void markRolledBack(Disk disk) {
+    if (!isBlank() && !refillEnding) {
+      copied = true;
+      disk.put(ROLLED_BACK, true);
+    }
+  }
+
   /** Starts to note durably that the log lacks nothing, unless that is under way. */
   void endRefill(ReplicaTimer.Refilled done, Disk disk) {
     if (!refillEnding) {
       refillEnding = true;
-      disk.write(List.of(new Disk.Delete(REFILLING)));
+      disk.write(List.of(new Disk.Delete(REFILLING), new Disk.Delete(ROLLED_BACK)));
       if (copied) {
         disk.put(PLACE, place);
       }
@@ -195,7 +205,8 @@ final class StoredLog {
             EntrySizes.erasure(),
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
-            new Disk.Delete(COMMITTED_ORIGIN),
+            new Disk.Delete(ROLLED_BACK),
+new Disk.Delete(COMMITTED_ORIGIN),
             new Disk.Delete(ForcedRestart.TARGET),
             abandoned
                 ? new Disk.Delete(FLOOR)

@@ -165,6 +165,13 @@ public final class Log {
   }
 
   /**
+   * From the owner: the replica has started on a disk that has gone back. Unless a leader has
+   * brought it up to date since, its log counts as lost until one does. Answered by {@link
+   * RollbackStored}.
+   */
+  public record DiskRolledBack() implements Request {}
+
+  /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
    * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
    * left on a local link when the name is used again.
@@ -235,6 +242,9 @@ public final class Log {
 
   /** From a replica to its owner. */
   public sealed interface ToOwner {}
+
+  /** Answers {@link DiskRolledBack}, once a restart would not undo it. */
+  public record RollbackStored() implements ToOwner {}
 
   /** The replica has been retired. */
   public record Erased() implements ToOwner {}

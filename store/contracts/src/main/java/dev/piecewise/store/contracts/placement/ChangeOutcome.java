@@ -38,7 +38,7 @@ public sealed interface ChangeOutcome {
     /** The node has not been drained, or its drain has not ended. */
     NOT_DRAINED,
     NODE_REMOVED,
-    /** A node that has been absent may hold shards again, but not the directory. */
+    /** No request is refused for this, but the stored answers of version 0.1 may hold it. */
     WAS_ABSENT
   }
 }

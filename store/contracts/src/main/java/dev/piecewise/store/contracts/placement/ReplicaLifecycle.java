@@ -40,6 +40,9 @@ public final class ReplicaLifecycle {
     }
   }
 
+  /** The node's disk has gone back. See {@code Log.DiskRolledBack}. It comes before a listing. */
+  public record DiskRolledBack() implements Notice {}
+
   /** Where the shards are now. */
   public record ShardMapUpdate(ShardMap map) implements Notice {}
 
@@ -66,6 +69,9 @@ public final class ReplicaLifecycle {
 
   /** The replica waits to hear whether another shard depends on more than its log has. */
   public record RollbackCheckNeeded(LogExtent reach) implements ToNodeAgent {}
+
+  /** Answers {@link DiskRolledBack}: no restart makes the replica forget that. */
+  public record RollbackStored(int group) implements ToNodeAgent {}
 
   /** The replica is durably erased and its machines have stopped, so they may be made anew. */
   public record Left(int group) implements ToNodeAgent {}

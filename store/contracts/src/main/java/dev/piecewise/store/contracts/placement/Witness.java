@@ -15,7 +15,7 @@ import java.util.Optional;
  * that is missing, empty, damaged or another cluster's is {@link Failed}.
  *
  * <p>Each request gets one reply, unless the witness hangs, and then it may get none. A location
- * that hangs holds up no other. A client has at most one request open at each location. A write
+ * that hangs holds up no other. A client that waits for a location does not ask it again. A write
  * that failed, or whose node crashed, may take effect all the same.
  */
 public final class Witness {
@@ -69,11 +69,11 @@ public final class Witness {
   public record StartRecorded(String location, DiskMark mark) implements Reply {}
 
   /**
-   * The record is the latest, or equal to the latest.
+   * The record is the latest, or equal to the latest. A reply may outlive the client that asked, so this one repeats the record.
    *
    * @param starts those of all nodes that this record does not replace, for the directory to log
    */
-  public record Written(String location, List<DiskMark> starts) implements Reply {
+  public record Written(String location, WitnessRecord record, List<DiskMark> starts) implements Reply {
     public Written {
       starts = List.copyOf(starts);
     }

@@ -140,7 +140,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           involved.addAll(founders);
         }
       }
-      case Log.ListedInTopology _ -> {}
+      case Log.ListedInTopology _, Log.DiskRolledBack _ -> {}
       case Log.VerifyDependency _,
           Log.DependenciesVerified _,
           Log.RollbackCheck _,

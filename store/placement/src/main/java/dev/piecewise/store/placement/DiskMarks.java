@@ -1,0 +1,126 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.placement.MarkHistory.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps a node's {@link MarkHistory} on its disk, and compares it with marks that are on record. A
+ * start writes no mark until it has made such a comparison, and shows none that is not durable.
+ */
+final class DiskMarks {
+  /** The reminder of a sync. */
+  record Synced(DiskMark mark) {}
+
+  private final LocalReplicas localReplicas;
+  private MarkHistory history;
+  private DiskVerdict verdict = DiskVerdict.WAITING;
+
+  /** The last mark that this start has written. Null before the first comparison. */
+  private DiskMark written;
+
+  /** The last that it has synced, or null. */
+  private DiskMark durable;
+
+  /** The node's agent has not yet written to a disk that {@code isEmpty}. */
+  DiskMarks(LocalReplicas localReplicas, long place, boolean isEmpty, Disk disk) {
+    this.localReplicas = localReplicas;
+    if (disk.get(DirectoryRows.MARKS) instanceof MarkHistory stored) {
+      history = stored.at(place);
+    } else if (isEmpty) {
+      // Stored at once, or the topology that comes next would make this an unmarked disk.
+      history = MarkHistory.erased(place);
+      disk.write(List.of(row()));
+    } else {
+      history = MarkHistory.unmarked(place);
+    }
+  }
+
+  DiskVerdict verdict() {
+    return verdict;
+  }
+
+  /** Whether the disk is known to be the one whose marks are on record, and not behind them. */
+  boolean isOriginal() {
+    return history.standing() == Standing.ORIGINAL;
+  }
+
+  /** The mark to show. There is none until the outcome of the last comparison is durable. */
+  Optional<DiskMark> durable() {
+    return Optional.ofNullable(durable).filter(mark -> mark.serial() == written.serial());
+  }
+
+  /**
+   * Compares the disk with some marks, and begins this start's own above them. If the disk is
+   * behind, one write makes its replicas lost and stores the new mark, which hides that it was.
+   *
+   * @param isLatest whether no record has a later mark, as is true of the directory's
+   */
+  void compare(List<DiskMark> onRecord, boolean isLatest, Context context) {
+    MarkHistory before = history;
+    long highest =
+        onRecord.stream()
+            .filter(mark -> mark.start() != context.incarnation())
+            .mapToLong(DiskMark::serial)
+            .reduce(0, Math::max);
+    var changes = new ArrayList<Disk.Change>();
+    if (!onRecord.stream().allMatch(history::covers)) {
+      context.mark("old disk found");
+      changes.add(localReplicas.markRolledBack());
+      history = history.coveringUpTo(highest).as(Standing.OLD);
+    } else if (isLatest && history.isErased()) {
+      history = history.coveringUpTo(highest);
+    }
+    if (verdict != DiskVerdict.OLD) {
+      verdict = history.standing() == Standing.OLD ? DiskVerdict.OLD : DiskVerdict.CURRENT;
+    }
+    if (written == null || written.serial() <= highest || !history.equals(before)) {
+      // The clock only puts this start after those that it cannot see, in a witness out of reach.
+      long serial = Math.max(context.clockMillis(), Math.max(highest, history.lastSerial()) + 1);
+      long count = written == null ? 0 : written.count() + 1;
+      changes.add(new Disk.Delete(DirectoryRows.UNUSED));
+      write(new DiskMark(context.self().node(), serial, context.incarnation(), count), changes, context);
+    }
+  }
+
+  /** The directory has logged this start, so the disk is now the node's own. */
+  void onLogged() {
+    history = history.as(Standing.ORIGINAL);
+  }
+
+  /** Writes the next mark, unless it is too early or the last is not durable. Returns which. */
+  boolean advance(Context context) {
+    if (written == null || !written.equals(durable)) {
+      return false;
+    }
+    write(
+        new DiskMark(written.node(), written.serial(), written.start(), written.count() + 1),
+        new ArrayList<>(),
+        context);
+    return true;
+  }
+
+  void onSynced(Synced synced) {
+    Require.that(
+        durable == null || durable.count() < synced.mark().count(), "marks are synced in order");
+    durable = synced.mark();
+  }
+
+  private void write(DiskMark mark, List<Disk.Change> changes, Context context) {
+    written = mark;
+    history = history.reaching(mark);
+    changes.add(row());
+    context.disk().write(changes);
+    context.disk().sync(new Synced(mark));
+  }
+
+  private Disk.Put row() {
+    return new Disk.Put(DirectoryRows.MARKS, history);
+  }
+}

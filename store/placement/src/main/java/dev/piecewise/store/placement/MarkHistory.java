@@ -1,0 +1,83 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.store.contracts.placement.DiskMark;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The marks that one node's disk has reached. A record may lag by several starts, so the disk
+ * remembers where each of its last ones ended.
+ *
+ * @param starts the last mark of each, oldest first
+ * @param coversBelow marks with a lower serial are not compared: they are too old to be remembered,
+ *     or the disk's replicas have been made lost for them
+ * @param place the folder and the address at which the last mark was written
+ */
+public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, Standing standing) {
+  /** A disk that was founded, or written by a release without marks. It is behind any mark. */
+  static MarkHistory unmarked(long place) {
+    return new MarkHistory(List.of(), 0, place, Standing.ORIGINAL);
+  }
+
+  /**
+   * A disk that was new, or set aside as damaged. The loss of its marks says nothing about the
+   * node's replicas, each of which knows whether it has lost its own disk.
+   */
+  static MarkHistory erased(long place) {
+    return new MarkHistory(List.of(), ANY, place, Standing.REPLACED);
+  }
+
+  /** What has happened to the disk since the directory last logged a mark of it. */
+  public enum Standing {
+    ORIGINAL,
+    /** It was copied or erased. It may be a copy of a node that runs, so it writes no witness. */
+    REPLACED,
+    /** It was found to be behind. It writes no witness either. */
+    OLD
+  }
+
+  private static final long ANY = Long.MAX_VALUE;
+  private static final int MOST_STARTS = 16;
+
+  public MarkHistory {
+    starts = List.copyOf(starts);
+  }
+
+  /** Whether the disk has been at this mark, or has no need to have been. */
+  boolean covers(DiskMark recorded) {
+    return recorded.serial() < coversBelow
+        || starts.stream()
+            .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
+  }
+
+  boolean isErased() {
+    return coversBelow == ANY;
+  }
+
+  long lastSerial() {
+    return starts.isEmpty() ? 0 : starts.getLast().serial();
+  }
+
+  /** With a later mark of the last start, or the first of a new one. */
+  MarkHistory reaching(DiskMark mark) {
+    var later = new ArrayList<>(starts);
+    later.removeIf(own -> own.start() == mark.start());
+    later.add(mark);
+    long forgotten = later.size() > MOST_STARTS ? later.removeFirst().serial() + 1 : 0;
+    return new MarkHistory(later, Math.max(coversBelow, forgotten), place, standing);
+  }
+
+  MarkHistory coveringUpTo(long serial) {
+    return new MarkHistory(
+        starts, isErased() ? serial + 1 : Math.max(coversBelow, serial + 1), place, standing);
+  }
+
+  MarkHistory at(long present) {
+    boolean wasCopied = present != place && standing == Standing.ORIGINAL;
+    return new MarkHistory(starts, coversBelow, present, wasCopied ? Standing.REPLACED : standing);
+  }
+
+  MarkHistory as(Standing now) {
+    return new MarkHistory(starts, coversBelow, place, now);
+  }
+}

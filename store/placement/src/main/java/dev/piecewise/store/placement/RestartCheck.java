@@ -1,0 +1,226 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides when a node that has started may count in an election from disks. Three things must hold:
+ * it has compared its {@link DiskMarks} with the record, it has the record's topology or a later
+ * one, and its new start is on record, so that the disk as it was before is now known to be old.
+ *
+ * <p>The record is the directory's. If the directory is silent, as after a power cut, it is the
+ * witness's. An operator's word stands in for both. See docs/old-disks.md.
+ */
+final class RestartCheck {
+  private final DiskMarks marks;
+  private final String foundingWitness;
+
+  /** How much longer the directory alone is asked. */
+  private int ticksLeft;
+
+  private boolean hasRecentTopology;
+  private boolean hasComparedWithDirectory;
+  private boolean isLogged;
+
+  /** Whether this start is in the witness, or need not be. */
+  private boolean isWitnessed;
+
+  /** The witness that it has compared its disk and topology with, or null. */
+  private String comparedAt;
+
+  /** The settings in a former witness's record, which name its successor, or null. */
+  private ClusterSettings forwarding;
+
+  /** The witness whose answer it waits for, or null. */
+  private String asked;
+
+  /** The epoch of its topology when it asked. A witness that has not gone back has it too. */
+  private long epochWhenAsked;
+
+  private Optional<String> problem = Optional.empty();
+
+  RestartCheck(DiskMarks marks, String foundingWitness, int directoryTicks) {
+    this.marks = marks;
+    this.foundingWitness = foundingWitness;
+    ticksLeft = directoryTicks;
+  }
+
+  boolean hasPassed() {
+    return hasRecentTopology && (isLogged || isWitnessed) && marks.durable().isPresent();
+  }
+
+  /** Whether the directory has logged this start. Until then, the node keeps asking it. */
+  boolean isLogged() {
+    return isLogged;
+  }
+
+  /** Logging a mark would erase the directory's earlier one, so that must be compared first. */
+  Optional<DiskMark> markToReport() {
+    return marks.durable().filter(_ -> hasComparedWithDirectory);
+  }
+
+  Optional<String> problem() {
+    return problem.filter(_ -> !hasPassed());
+  }
+
+  String witness(Topology topology) {
+    return forwarding != null && forwarding.epoch() > topology.epoch()
+        ? forwarding.witness()
+        : topology.withFoundingWitness(foundingWitness).witness();
+  }
+
+  /** A founder's first start has no directory to wait for. Without a witness, it is trusted. */
+  void beginAsFounder(Topology topology, Context context) {
+    ticksLeft = 0;
+    if (witness(topology).equals(Witness.NONE)) {
+      resume(context);
+    } else {
+      askWitness(topology, context);
+    }
+  }
+
+  /** Takes an operator's word for the disk and the topology. */
+  void resume(Context context) {
+    marks.compare(List.of(), false, context);
+    hasRecentTopology = true;
+    isWitnessed = true;
+  }
+
+  /** The node {@code isCaughtUp} if it has the topology that came with the mark. */
+  void hearDirectory(Optional<DiskMark> logged, boolean isCaughtUp, Context context) {
+    hasRecentTopology |= isCaughtUp;
+    if (isLogged) {
+      return;
+    }
+    marks.compare(logged.stream().toList(), true, context);
+    hasComparedWithDirectory = true;
+    if (logged.isPresent() && logged.get().start() == context.incarnation()) {
+      isLogged = true;
+      marks.onLogged();
+    }
+  }
+
+  void tick(Topology topology, Context context) {
+    ticksLeft = Math.max(0, ticksLeft - 1);
+    if (ticksLeft > 0 || hasPassed()) {
+      return;
+    }
+    if (witness(topology).equals(asked)) {
+      problem = Optional.of("the witness does not answer");
+    } else {
+      askWitness(topology, context);
+    }
+  }
+
+  /** The new mark may be all that it was waiting for. */
+  void onMarkSynced(Topology topology, Context context) {
+    if (!hasPassed() && asked == null && witness(topology).equals(comparedAt)) {
+      askWitness(topology, context);
+    }
+  }
+
+  private void askWitness(Topology topology, Context context) {
+    String location = witness(topology);
+    var client = context.self(Witness.CLIENT);
+    if (location.equals(Witness.NONE)) {
+      problem = Optional.of("the cluster has no witness");
+    } else if (!location.equals(comparedAt)) {
+      epochWhenAsked = topology.epoch();
+      send(new Witness.Read(location, client), context);
+    } else if (!isWitnessed && marks.durable().isPresent()) {
+      send(new Witness.RecordStart(location, marks.durable().get(), client), context);
+    }
+  }
+
+  private void send(Witness.Request request, Context context) {
+    asked = request.location();
+    context.send(Witness.STORE.at(context.self().node()), request);
+  }
+
+  /** Returns the changes that the node must adopt before it does anything else. */
+  Optional<Topology> hearWitness(Witness.Reply reply, Topology topology, Context context) {
+    if (!reply.location().equals(asked)) {
+      return Optional.empty();
+    }
+    asked = null;
+    problem = Optional.empty();
+    switch (reply) {
+      case Witness.Contents contents when !hasPassed() -> {
+        return compare(contents, topology, context);
+      }
+      case Witness.StartRecorded _ -> {
+        context.mark("start recorded in the witness");
+        isWitnessed = true;
+      }
+      case Witness.Failed(_, String reason) -> problem = Optional.of(reason);
+      case Witness.Contents _, Witness.Written _, Witness.Superseded _ -> {}
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Topology> compare(
+      Witness.Contents contents, Topology topology, Context context) {
+    Optional<WitnessRecord> latest = contents.latest();
+    Topology recorded = latest.map(WitnessRecord::topology).orElse(topology);
+    if (latest.isEmpty() && !mayBeUnwritten(topology)) {
+      problem = Optional.of("the witness has no record");
+      return Optional.empty();
+    } else if (recorded.epoch() < epochWhenAsked) {
+      problem = Optional.of("the witness has an older topology than this node");
+      return Optional.empty();
+    } else if (!recorded.withFoundingWitness(foundingWitness).witness().equals(contents.location())) {
+      follow(recorded, topology, context);
+      return Optional.empty();
+    }
+    marks.compare(marksIn(contents, context.self().node()), false, context);
+    // Any other disk keeps the topology that fits its data, in case it is to be recovered.
+    boolean adopts =
+        (marks.isOriginal() || topology.equals(Topology.NONE))
+            && recorded.epoch() > topology.epoch()
+            && recorded.descendsFrom(topology);
+    if (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded))) {
+      problem = Optional.of("the witness has a topology that this node's disk cannot take");
+      return Optional.empty();
+    }
+    hasRecentTopology = true;
+    comparedAt = contents.location();
+    isWitnessed |= !marks.isOriginal();
+    onMarkSynced(topology, context);
+    return adopts ? Optional.of(recorded.since(topology.epoch())) : Optional.empty();
+  }
+
+  /** Any later witness had a record before a node was told of it. */
+  private static boolean mayBeUnwritten(Topology topology) {
+    return !topology.equals(Topology.NONE)
+        && topology.since(ShardMap.FOUNDING).settings().isEmpty();
+  }
+
+  private void follow(Topology recorded, Topology topology, Context context) {
+    ClusterSettings settings = recorded.settings().orElse(null);
+    if (settings != null && (forwarding == null || forwarding.epoch() < settings.epoch())) {
+      context.mark("former witness named its successor");
+      forwarding = settings;
+      askWitness(topology, context);
+    }
+  }
+
+  /** A start with a lower serial than the directory's mark has been replaced by it. */
+  private static List<DiskMark> marksIn(Witness.Contents contents, int node) {
+    var marks = new ArrayList<DiskMark>();
+    contents.latest().stream()
+        .flatMap(record -> record.marks().stream())
+        .filter(mark -> mark.node() == node)
+        .forEach(marks::add);
+    long logged = marks.isEmpty() ? 0 : marks.getFirst().serial();
+    contents.starts().stream().filter(start -> start.serial() >= logged).forEach(marks::add);
+    return marks;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.piecewise.store.placement;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import java.util.Optional;
+
+/**
+ * Copies what the directory has logged to the witness, for one leader.
+ *
+ * <p>A record's position is logged before it is used, and the witness keeps the first record at
+ * each. So once a leader's record is the latest, no earlier leader can replace it. The position
+ * rises only on an answer from the witness. So a directory whose log has gone back keeps finding
+ * its position taken, and does not count past a later topology than its own.
+ */
+final class WitnessWriter {
+  /** The first tick may come at once, so this is between one and two of them. */
+  private static final int TICKS_TO_HANG = 2;
+
+  private final TopologyStore topologyStore;
+  private final ReportedMarks reportedMarks;
+
+  /** The write that awaits its answer, or null. */
+  private Witness.Write open;
+
+  /** The last record that the witness has taken, or null. */
+  private WitnessRecord copied;
+
+  /** The last one that the former witness was sent, and whether it awaits the answer. */
+  private Witness.Write forwarded;
+
+  private boolean isForwarding;
+  private int silentTicks;
+  private boolean hasHadAnAnswer;
+  private Optional<String> problem = Optional.empty();
+
+  WitnessWriter(TopologyStore topologyStore, ReportedMarks reportedMarks) {
+    this.topologyStore = topologyStore;
+    this.reportedMarks = reportedMarks;
+  }
+
+  /** Why the last record is not in the witness. */
+  Optional<String> problem() {
+    return problem.filter(_ -> !location().equals(Witness.NONE));
+  }
+
+  /** Whether it has the starts that nodes recorded without a directory, or cannot get them. */
+  boolean hasTriedOnce() {
+    return hasHadAnAnswer || location().equals(Witness.NONE);
+  }
+
+  void tick() {
+    if (open != null || !hasHadAnAnswer) {
+      silentTicks = Math.min(silentTicks + 1, TICKS_TO_HANG);
+    }
+    if (silentTicks == TICKS_TO_HANG) {
+      hasHadAnAnswer = true;
+      problem = open == null ? problem : Optional.of("the witness does not answer");
+    }
+  }
+
+  /** Sends a record if the log has anything new, and a position for it. */
+  void copy(Context context) {
+    WitnessRecord record = topologyStore.loggedRecord();
+    boolean isBusy = open != null && open.location().equals(location());
+    if (location().equals(Witness.NONE)) {
+      forward(record, context);
+    } else if (!isBusy && topologyStore.isPositionLogged() && !isCopied(record)) {
+      silentTicks = 0;
+      open = send(location(), record, context);
+    }
+  }
+
+  private boolean isCopied(WitnessRecord record) {
+    return copied != null
+        && copied.topology().equals(record.topology())
+        && copied.marks().equals(record.marks());
+  }
+
+  void hear(Witness.Reply reply, Context context) {
+    if (isForwarding && reply.location().equals(forwarded.location())) {
+      hearFormer(reply);
+    }
+    if (open == null
+        || !open.location().equals(reply.location())
+        || (reply instanceof Witness.Written written && !written.record().equals(open.record()))) {
+      return;
+    }
+    WitnessRecord record = open.record();
+    open = null;
+    silentTicks = 0;
+    switch (reply) {
+      case Witness.Written written -> {
+        hasHadAnAnswer = true;
+        problem = Optional.empty();
+        copied = record;
+        written.starts().forEach(reportedMarks::hear);
+        topologyStore.usePositionAfter(record.position());
+        topologyStore.onWitnessed(record.topology());
+        forward(record, context);
+      }
+      case Witness.Superseded(_, WitnessRecord latest) when mayReplace(latest) -> {
+        context.mark("witness record superseded");
+        topologyStore.usePositionAfter(latest.position());
+      }
+      case Witness.Superseded _ -> fail("the witness has a later topology than the directory");
+      case Witness.Failed(_, String reason) -> fail(reason);
+      case Witness.Contents _, Witness.StartRecorded _ -> {}
+    }
+  }
+
+  private boolean mayReplace(WitnessRecord latest) {
+    Topology own = topologyStore.draft();
+    return latest.generation() == own.generation() && latest.topology().epoch() <= own.epoch();
+  }
+
+  private void fail(String reason) {
+    hasHadAnAnswer = true;
+    problem = Optional.of(reason);
+  }
+
+  /** A disk that missed the change still reads the former witness, which must send it on. */
+  private void forward(WitnessRecord record, Context context) {
+    ClusterSettings settings = record.topology().settings().orElse(null);
+    if (settings != null
+        && !settings.formerWitness().equals(Witness.NONE)
+        && (forwarded == null || !forwarded.record().topology().settings().get().equals(settings))) {
+      isForwarding = true;
+      forwarded = send(settings.formerWitness(), record, context);
+    }
+  }
+
+  private void hearFormer(Witness.Reply reply) {
+    isForwarding = false;
+    boolean isDone =
+        switch (reply) {
+          case Witness.Written written -> written.record().equals(forwarded.record());
+          case Witness.Superseded(_, WitnessRecord latest) -> {
+            if (mayReplace(latest) && latest.topology().witness().equals(reply.location())) {
+              topologyStore.usePositionAfter(latest.position());
+              yield false;
+            }
+            yield true;
+          }
+          default -> false;
+        };
+    forwarded = isDone ? forwarded : null;
+  }
+
+  private String location() {
+    return topologyStore.logged().witness();
+  }
+
+  private static Witness.Write send(String location, WitnessRecord record, Context context) {
+    var write = new Witness.Write(location, record, context.self(Witness.CLIENT));
+    context.send(Witness.STORE.at(context.self().node()), write);
+    return write;
+  }
+}
