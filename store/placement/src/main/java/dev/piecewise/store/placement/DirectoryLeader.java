@@ -225,11 +225,7 @@ final class DirectoryLeader {
   void hear(Witness.Reply reply, Context context) {
     witnessWriter.hear(reply, context);
     reportedMarks.logNewStarts();
-    // Otherwise the next position goes with the next marks.
-    if (reply instanceof Witness.Superseded
-        || topologyStore.logged().epoch() > topologyStore.committed().epoch()) {
-      topologyStore.flush(context);
-    }
+    topologyStore.flush(context);
     settleDoubts(context);
   }
 

@@ -118,7 +118,7 @@ class AbandonedChartTest {
     recoverOnMonday();
 
     nodeAgent.receive(
-        new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4, INCARNATION), context);
+        new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4), context);
     nodeAgent.remind(tick, context);
 
     assertThat(lastSent.get(DirectoryProtocol.HOST.at(joinedOnTuesday)))
@@ -178,7 +178,7 @@ class AbandonedChartTest {
     nodeAgent =
         new NodeAgent(
             new NodeAgent.Setting(
-                MONDAY, true, member(SELF).addresses(), List.of(), List.of(), List.of()),
+                MONDAY, 0, member(SELF).addresses(), List.of(), List.of(), List.of()),
             PlacementSettings.production(60, Optional.empty()));
     nodeAgent.start(context);
   }
@@ -225,7 +225,8 @@ class AbandonedChartTest {
               case "self" -> DirectoryProtocol.HOST.at(SELF);
               case "disk" -> disk;
               case "incarnation" -> INCARNATION;
-              case "isDiskHung" -> false;
+              case "clockMillis" -> 0L;
+case "isDiskHung" -> false;
               case "create" -> ReplicaLifecycle.TENANT.at(SELF, (String) arguments[1]);
               case "send" -> {
                 lastSent.put(arguments[0], arguments[1]);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -106,8 +107,7 @@ final class DrivenDirectory {
                   clusterMember.addresses(),
                   epoch,
                   epoch,
-                  Optional.empty(),
-                  List.of()),
+                  Optional.empty(), List.of(), Optional.empty()),
               context);
         }
       }
@@ -120,7 +120,8 @@ final class DrivenDirectory {
     for (Sent next = sent.poll(); next != null; next = sent.poll()) {
       switch (next.message()) {
         case Table.Write _ -> directoryLeader.written(context);
-        case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
+        case Witness.Write(String location, var record, _) -> directoryLeader.hear(new Witness.Written(location, record, List.of()), context);
+case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
         case DirectoryProtocol.ForwardedReply(_, var answer) ->
             outcomes.put(answer.id(), answer.outcome());
         case DirectoryProtocol.ReachabilityProbe reachabilityProbe

@@ -254,7 +254,7 @@ class NodeAgentTest {
     var nodeAgent =
         new NodeAgent(
             new NodeAgent.Setting(
-                topology, true, member(SELF).addresses(), List.of(), List.of(), List.of()),
+                topology, 0, member(SELF).addresses(), List.of(), List.of(), List.of()),
             PlacementSettings.production(60, Optional.empty()));
     Context context = context();
     nodeAgent.start(context);

@@ -66,7 +66,7 @@ class RemovedPeerTest implements Network.Listener {
         frameBatcher.add(new Envelope(Shard.at(0, 0), new Shard.Probe(Shard.CLIENT.at(LOST, "0"))));
         frameBatcher.add(
             new Envelope(
-                DirectoryProtocol.HOST.at(0), new DirectoryProtocol.TopologyQuery(LOST, 0, 1)));
+                DirectoryProtocol.HOST.at(0), new DirectoryProtocol.TopologyQuery(LOST, 0)));
         frameBatcher.flush();
       } while (topology.poll(1, SECONDS) == null);
 

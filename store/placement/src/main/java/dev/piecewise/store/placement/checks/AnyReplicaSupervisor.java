@@ -14,15 +14,27 @@ import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
  */
 final class AnyReplicaSupervisor implements Machine<Object>, Spontaneous {
   private boolean leaving;
+  private boolean storingRollback;
 
   @Override
   public void receive(Object message, Context context) {
     Require.ofSender(!leaving, "a tenant that is leaving is sent nothing more");
     leaving = message instanceof ReplicaLifecycle.Leave;
+    storingRollback |= message instanceof ReplicaLifecycle.DiskRolledBack;
   }
 
   @Override
   public void offer(Actions actions) {
+    if (storingRollback) {
+      actions.will(
+          "store the rollback",
+          step -> {
+            storingRollback = false;
+            step.send(
+                ReplicaLifecycle.LANDLORD.at(step.self().node()),
+                new ReplicaLifecycle.RollbackStored(ReplicaGroup.idOf(step.self().name())));
+          });
+    }
     if (leaving) {
       actions.will(
           "leave",

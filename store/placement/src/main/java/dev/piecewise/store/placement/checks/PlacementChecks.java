@@ -68,7 +68,7 @@ public final class PlacementChecks implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            protocol(), PolicyChecks.all(), RemovalChecks.all(), List.of(TopologySyncCheck.check()))
+            protocol(), PolicyChecks.all(), RemovalChecks.all(), OldDiskChecks.all())
         .flatMap(List::stream)
         .toList();
   }

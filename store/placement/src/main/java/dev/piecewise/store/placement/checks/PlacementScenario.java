@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement.checks;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Interface;
@@ -40,8 +41,11 @@ import java.util.stream.IntStream;
  * @param founding the cluster as it is founded
  * @param replicas how many a group should have, once there are enough nodes
  * @param spares how many more nodes run, with empty disks, and may join
+ * @param hung the witnesses that never answer
  */
-public record PlacementScenario(Topology founding, int replicas, int spares) {
+public record PlacementScenario(Topology founding, int replicas, int spares, List<String> hung) {
+  private static final String WITNESS = "witness";
+
   /** The checker fires timers at any time, so their lengths mean nothing here. */
   private static final Duration ANY = Duration.ofSeconds(1);
 
@@ -57,6 +61,10 @@ public record PlacementScenario(Topology founding, int replicas, int spares) {
   public static final PlacementSettings.Patience CALM =
       new PlacementSettings.Patience(12, 12, Optional.empty());
 
+  public PlacementScenario(Topology founding, int replicas, int spares) {
+    this(founding, replicas, spares, List.of());
+  }
+
   public static PlacementScenario of(
       int nodes, List<Integer> directory, List<List<Integer>> shards) {
     List<ClusterMember> members =
@@ -67,11 +75,20 @@ public record PlacementScenario(Topology founding, int replicas, int spares) {
                         id, ShardMap.FOUNDING, addressesOf(id), ClusterMember.Role.HOLDER))
             .toList();
     return new PlacementScenario(
-        Topology.founding(members, directory, ShardMap.even(shards)), shards.getFirst().size(), 0);
+        Topology.founding(members, directory, ShardMap.even(shards)).withFoundingWitness(WITNESS), shards.getFirst().size(), 0);
   }
 
   PlacementScenario growingTo(int wantedReplicas) {
     return new PlacementScenario(founding, wantedReplicas, 1);
+  }
+
+  PlacementScenario whoseWitnessHangs() {
+    return new PlacementScenario(founding, replicas, spares, List.of(WITNESS));
+  }
+
+  /** The model of the witness, which placement needs beside it. */
+  public Piece witness() {
+    return PlacementPieces.witness(nodes(), hung);
   }
 
   public static ClusterMember.Addresses addressesOf(int node) {
@@ -112,12 +129,12 @@ public record PlacementScenario(Topology founding, int replicas, int spares) {
                 self -> new NodeAgent(setting(self.node(), readers.apply(self.node())), settings),
                 Placement.DESK,
                 DirectoryProtocol.HOST,
-                ReplicaLifecycle.LANDLORD)
+                ReplicaLifecycle.LANDLORD, Witness.CLIENT)
             .bind(
                 _ -> new PlacementDirectory(founding, settings),
                 DirectoryProtocol.DIRECTORY,
                 Resharding.DIRECTOR,
-                Table.CLIENT);
+                Table.CLIENT, Witness.CLIENT);
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()
@@ -130,7 +147,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares) {
 
   private NodeAgent.Setting setting(int node, List<Ref<ShardMap>> readers) {
     return new NodeAgent.Setting(
-        founding, true, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)), List.of());
+        founding, node, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)), List.of());
   }
 
   public static Piece anyTenant() {
@@ -165,7 +182,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares) {
             .and(
                 TablePieces.model(
                     ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), directory, TableContents.EMPTY))
-            .and(anyTenant());
+            .and(witness()).and(anyTenant());
     int founders = founding.shards().size();
     ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));
     for (ReplicaGroup shard : founding.shards()) {

@@ -21,7 +21,7 @@ import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.table.TableReplica;
-import java.util.Comparator;
+
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -182,7 +182,7 @@ record RecoveryAdmin(Node node, Topology founding) {
         host.informed(),
         nodesWith(ClusterMember.Role.REMOVED, topology).stream().filter(node::isExcluded).toList(),
         node.heard(),
-        holdersIn(topology),
+        nodesWith(ClusterMember.Role.HOLDER, topology),
         topology.groups().stream()
             .filter(replicaGroup -> !replicaGroup.members().isEmpty())
             .map(
@@ -244,14 +244,7 @@ record RecoveryAdmin(Node node, Topology founding) {
         : replicaGroup.share().map(ReplicaGroup.OwnedSlots::slots).orElse(null);
   }
 
-  /** Those that were never absent come first, since a new directory goes to the first. */
-  static List<Integer> holdersIn(Topology topology) {
-    return topology.members().stream()
-        .filter(it -> it.role() == ClusterMember.Role.HOLDER)
-        .sorted(Comparator.comparing(it -> it.presence() != ClusterMember.Presence.STEADY))
-        .map(ClusterMember::id)
-        .toList();
-  }
+  
 
   private static List<Integer> nodesWith(ClusterMember.Role role, Topology topology) {
     return topology.members().stream()

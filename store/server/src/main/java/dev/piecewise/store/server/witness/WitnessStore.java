@@ -74,7 +74,7 @@ public final class WitnessStore implements Machine<Witness.Request> {
         yield later.isPresent()
             ? new Witness.Superseded(
                 location, recordIn(later.get(), generation, folder).orElseThrow())
-            : new Witness.Written(location, prune(starts, record));
+            : new Witness.Written(location, record, prune(starts, record));
       }
     };
   }

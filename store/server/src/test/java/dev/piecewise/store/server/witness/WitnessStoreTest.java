@@ -69,7 +69,7 @@ class WitnessStoreTest {
 
     WitnessRecord record = record(1, new DiskMark(1, 5, Long.MIN_VALUE, 8));
 
-    assertThat(write(record)).isEqualTo(new Witness.Written(HERE, List.of(rival, other)));
+    assertThat(write(record)).isEqualTo(new Witness.Written(HERE, record, List.of(rival, other)));
     assertThat(read(HERE))
         .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(rival)));
   }
@@ -82,7 +82,7 @@ class WitnessStoreTest {
 
     assertThat(write(record(4, start))).isEqualTo(new Witness.Superseded(HERE, record(5)));
     assertThat(write(record(5, start))).isEqualTo(new Witness.Superseded(HERE, record(5)));
-    assertThat(write(record(5))).isEqualTo(new Witness.Written(HERE, List.of(start)));
+    assertThat(write(record(5))).isEqualTo(new Witness.Written(HERE, record(5), List.of(start)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.placement.model;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.Placement;
@@ -28,6 +29,12 @@ public final class PlacementPieces {
             .map(clusterMember -> Placement.DESK.at(clusterMember.id()))
             .toList();
     return Piece.model("placement model").share(model, desks);
+  }
+
+  /** The witness, with a store on each of these nodes. Some locations may hang for good. */
+  public static Piece witness(List<Integer> nodes, List<String> hung) {
+    return Piece.model("witness")
+        .share(() -> new WitnessModel(hung), nodes.stream().map(Witness.STORE::at).toList());
   }
 
   public static Piece anyOperator(List<Integer> nodes, List<TopologyChange> changes, int window) {

@@ -1,0 +1,149 @@
+package dev.piecewise.store.placement.checks;
+
+import static dev.piecewise.store.placement.checks.PlacementChecks.FAULTS;
+import static dev.piecewise.store.placement.checks.PlacementChecks.STORM;
+import static dev.piecewise.store.placement.checks.PolicyChecks.TRUSTING;
+
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import dev.piecewise.store.contracts.placement.model.WitnessModel;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.NodeAgent;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Any disks go back, any number of times, and the witness does not. The directory is on node 0
+ * alone, so that it is often out of reach. Shard 0 stays where it is, and shard 1 moves.
+ */
+final class OldDiskChecks {
+  private static final String SUCCESSOR = "second witness";
+  private static final List<Integer> DIRECTORY = List.of(0);
+  private static final PlacementScenario SITES =
+      PlacementScenario.of(3, List.of(0, 1), List.of(List.of(1, 2), List.of(0, 1)));
+  private static final List<TopologyChange> MOVES =
+      List.of(
+          new TopologyChange.Unpin(0),
+          new TopologyChange.Move(1, List.of(0, 2)),
+          new TopologyChange.Move(1, List.of(0, 1)));
+
+  private OldDiskChecks() {}
+
+  static List<Check> all() {
+    return List.of(anyDisks(), anyCrashes(), powerCut(), newWitness(), hungWitness());
+  }
+
+  private static Check anyDisks() {
+    return safety("placement.old-disks", MOVES)
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.OLDER_DISK))
+        .reaches("two disks are found old", view -> monitor(view).warned() == 2)
+        .reaches(
+            "a replica counts on the witness's word",
+            view -> monitor(view).countingWithoutTheDirectory() > 0)
+        .reachesMark("witness record superseded", "shard moved")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(4), 1_500, 400));
+  }
+
+  private static Check anyCrashes() {
+    return safety("placement.old-disks.erased-too", MOVES)
+        .faults(FAULTS)
+        .reachesMark("old disk found")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
+  }
+
+  private static Check newWitness() {
+    return Check.named("placement.old-disks.new-witness")
+        .of(watched(SITES))
+        .within(PlacementPieces.anyOperator(DIRECTORY, withNewWitness(), 1))
+        .faults(FAULTS)
+        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed)
+        .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
+        .reachesMark("former witness named its successor")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
+  }
+
+  /** The directory never returns, and the witness alone lets the other nodes count again. */
+  private static Check powerCut() {
+    return Check.named("placement.old-disks.without-the-directory")
+        .of(watched(SITES, List.of()))
+        .within(PlacementPieces.anyOperator(DIRECTORY, List.of(), 0))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.OLDER_DISK))
+        .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
+        .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
+        .patience(3_000)
+        .finishes("every node lists its replicas", OldDiskChecks::allAreInformed)
+        .reachesMark("old disk found", "start recorded in the witness")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 300, 120));
+  }
+
+  /** Restarts need only the directory, and changes go on once an operator names another witness. */
+  private static Check hungWitness() {
+    PlacementScenario scenario = SITES.whoseWitnessHangs();
+    return Check.named("placement.old-disks.hung-witness")
+        .of(watched(scenario))
+        .within(PlacementPieces.anyOperator(DIRECTORY, withNewWitness(), MOVES.size() + 1))
+        .faults(FAULTS)
+        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed)
+        .patience(30_000)
+        .finishes(
+            "every node lists its replicas, and every change ends if it can",
+            view -> allAreInformed(view) && (!hasAskedForOne(view) || scenario.isSettled(view)))
+        .reachesMark("shard moved")
+        .search(Search.deep(STORM.crashes(3), 60, 600));
+  }
+
+  private static List<TopologyChange> withNewWitness() {
+    return List.of(MOVES.get(1), new TopologyChange.SetWitness(SUCCESSOR), MOVES.get(2));
+  }
+
+  private static boolean hasAskedForOne(View view) {
+    return view.only(AnyOperator.class).changes().stream()
+        .anyMatch(TopologyChange.SetWitness.class::isInstance);
+  }
+
+  private static Check safety(String name, List<TopologyChange> changes) {
+    return Check.named(name)
+        .of(watched(SITES))
+        .within(PlacementPieces.anyOperator(DIRECTORY, changes, 1))
+        .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
+        .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
+        .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed);
+  }
+
+  private static Piece watched(PlacementScenario scenario) {
+    return watched(scenario, DIRECTORY);
+  }
+
+  private static Piece watched(PlacementScenario scenario, List<Integer> directory) {
+    return scenario
+        .withModels(TRUSTING, 0, directory)
+        .watchedBy("old disks", () -> new OldDiskMonitor(0));
+  }
+
+  private static OldDiskMonitor monitor(View view) {
+    return view.only(OldDiskMonitor.class);
+  }
+
+  private static boolean isWitnessed(View view) {
+    Topology latest = view.only(TopologyAgreementMonitor.class).latest();
+    Optional<Long> witnessed =
+        view.only(WitnessModel.class).latestAt(latest.witness()).map(it -> it.topology().epoch());
+    return latest.epoch() <= witnessed.orElse(ShardMap.FOUNDING);
+  }
+
+  private static boolean allAreInformed(View view) {
+    return SITES.nodes().stream()
+        .map(node -> view.at(DirectoryProtocol.HOST.at(node), NodeAgent.class))
+        .allMatch(agent -> agent != null && agent.status().informed());
+  }
+}
