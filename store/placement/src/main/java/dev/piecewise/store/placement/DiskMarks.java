@@ -59,10 +59,8 @@ final class DiskMarks {
   /**
    * Compares the disk with some marks, and begins this start's own above them. If the disk is
    * behind, one write makes its replicas lost and stores the new mark, which hides that it was.
-   *
-   * @param isLatest whether no record has a later mark, as is true of the directory's
    */
-  void compare(List<DiskMark> onRecord, boolean isLatest, Context context) {
+  void compare(List<DiskMark> onRecord,  Context context) {
     MarkHistory before = history;
     long highest =
         onRecord.stream()
@@ -74,8 +72,6 @@ final class DiskMarks {
       context.mark("old disk found");
       changes.add(localReplicas.markRolledBack());
       history = history.coveringUpTo(highest).as(Standing.OLD);
-    } else if (isLatest && history.isErased()) {
-      history = history.coveringUpTo(highest);
     }
     if (verdict != DiskVerdict.OLD) {
       verdict = history.standing() == Standing.OLD ? DiskVerdict.OLD : DiskVerdict.CURRENT;
@@ -91,6 +87,9 @@ final class DiskMarks {
 
   /** The directory has logged this start, so the disk is now the node's own. */
   void onLogged() {
+    if (history.isErased()) {
+      history = history.coveringUpTo(written.serial() - 1);
+    }
     history = history.as(Standing.ORIGINAL);
   }
 

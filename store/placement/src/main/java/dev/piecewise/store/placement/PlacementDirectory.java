@@ -24,7 +24,7 @@ import java.util.List;
 public final class PlacementDirectory implements Machine<Object> {
   /** What a directory serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES =
-      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT, Witness.CLIENT);
+      List.of(DirectoryProtocol.DIRECTORY, Resharding.DIRECTOR, Table.CLIENT, Witness.WRITER);
 
   /** The types that it puts in its table, and that a node's agent stores. */
   public static final List<Class<?>> STORED =

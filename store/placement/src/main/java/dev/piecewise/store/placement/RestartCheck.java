@@ -89,7 +89,7 @@ final class RestartCheck {
 
   /** Takes an operator's word for the disk and the topology. */
   void resume(Context context) {
-    marks.compare(List.of(), false, context);
+    marks.compare(List.of(), context);
     hasRecentTopology = true;
     isWitnessed = true;
   }
@@ -100,7 +100,7 @@ final class RestartCheck {
     if (isLogged) {
       return;
     }
-    marks.compare(logged.stream().toList(), true, context);
+    marks.compare(logged.stream().toList(), context);
     hasComparedWithDirectory = true;
     if (logged.isPresent() && logged.get().start() == context.incarnation()) {
       isLogged = true;
@@ -180,7 +180,7 @@ final class RestartCheck {
       follow(recorded, topology, context);
       return Optional.empty();
     }
-    marks.compare(marksIn(contents, context.self().node()), false, context);
+    marks.compare(marksIn(contents, context.self().node()), context);
     // Any other disk keeps the topology that fits its data, in case it is to be recovered.
     boolean adopts =
         (marks.isOriginal() || topology.equals(Topology.NONE))
@@ -212,7 +212,7 @@ final class RestartCheck {
     }
   }
 
-  /** A start with a lower serial than the directory's mark has been replaced by it. */
+  /** The directory's mark has replaced every start that is not above it. */
   private static List<DiskMark> marksIn(Witness.Contents contents, int node) {
     var marks = new ArrayList<DiskMark>();
     contents.latest().stream()
@@ -220,7 +220,7 @@ final class RestartCheck {
         .filter(mark -> mark.node() == node)
         .forEach(marks::add);
     long logged = marks.isEmpty() ? 0 : marks.getFirst().serial();
-    contents.starts().stream().filter(start -> start.serial() >= logged).forEach(marks::add);
+    contents.starts().stream().filter(start -> start.serial() > logged).forEach(marks::add);
     return marks;
   }
 }

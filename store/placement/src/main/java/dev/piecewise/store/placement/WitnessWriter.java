@@ -154,7 +154,7 @@ final class WitnessWriter {
   }
 
   private static Witness.Write send(String location, WitnessRecord record, Context context) {
-    var write = new Witness.Write(location, record, context.self(Witness.CLIENT));
+    var write = new Witness.Write(location, record, context.self(Witness.WRITER));
     context.send(Witness.STORE.at(context.self().node()), write);
     return write;
   }

@@ -22,6 +22,9 @@ public final class Witness {
   public static final Interface<Request> STORE = Interface.of("witness store", Request.class);
   public static final Interface<Reply> CLIENT = Interface.of("witness client", Reply.class);
 
+  /** The directory's address as a client. */
+  public static final Interface<Reply> WRITER = Interface.of("witness writer", Reply.class);
+
   /** The location of a cluster that has no witness. It is in no request. */
   public static final String NONE = "";
 

@@ -50,6 +50,8 @@ public final class OldDiskMonitor implements Monitor {
 
     long epoch = Topology.NONE.epoch();
     boolean hasGoneBack;
+    boolean isErased;
+
     boolean hasHeardTheDirectory;
     boolean isWarned;
     boolean isOnRecord;
@@ -116,7 +118,7 @@ public final class OldDiskMonitor implements Monitor {
     switch (event) {
       case Event.Crashed(int node, Crash crash) -> onCrash(node(node), crash);
       case Event.Sent(_, Witness.Written written, _) ->
-          written.record().marks().forEach(it -> node(it.node()).recorded.put(it.start(), it));
+          written.record().marks().forEach(this::record);
       case Event.Sent(_, Witness.RecordStart(_, DiskMark mark, _), _) -> show(mark);
       case Event.Sent(_, Witness.StartRecorded(_, DiskMark mark), _) -> {
         node(mark.node()).starts.add(mark);
@@ -129,7 +131,11 @@ public final class OldDiskMonitor implements Monitor {
       case Event.Delivered(Ref<?> to, DirectoryProtocol.MarkOnRecord answer) -> {
         Node node = node(to.node());
         node.hasHeardTheDirectory = true;
-        node.isOnRecord |= answer.mark().filter(it -> it.start() == answer.start()).isPresent();
+        if (answer.mark().filter(it -> it.start() == answer.start()).isPresent()) {
+          node.isOnRecord = true;
+          // From here on, it is a disk that lacks the marks of the one before.
+          node.hasGoneBack |= node.isErased;
+        }
       }
       case Event.Sent(Ref<?> to, Topology topology, _) -> node(to.node()).epoch = topology.epoch();
       case Event.Sent(Ref<?> to, ReplicaLifecycle.DiskRolledBack(), _) when isWatched(to) ->
@@ -150,11 +156,20 @@ public final class OldDiskMonitor implements Monitor {
     node.toldBefore = told;
     node.epoch = Topology.NONE.epoch();
     node.hasGoneBack |= crash == Crash.OLDER_DISK;
-    node.forgiven = crash == Crash.EMPTY_DISK ? Long.MAX_VALUE : node.forgiven;
+    node.isErased |= crash == Crash.EMPTY_DISK;
+ node.forgiven = crash == Crash.EMPTY_DISK ? Long.MAX_VALUE : node.forgiven;
     node.hasHeardTheDirectory = false;
     node.isWarned = false;
     node.isOnRecord = false;
     node.counts = false;
+  }
+
+  /** A mark that reaches the witness after its node has restarted comes too late to be compared. */
+  private void record(DiskMark mark) {
+    Node node = node(mark.node());
+    if (mark.serial() > node.shownBefore) {
+      node.recorded.put(mark.start(), mark);
+    }
   }
 
   private void show(DiskMark mark) {
@@ -165,7 +180,7 @@ public final class OldDiskMonitor implements Monitor {
     Require.that(
         node.epoch >= node.toldBefore,
         "a replica is listed only by a topology as late as any told before its node started");
-    boolean hasAlwaysBeenIntact = !node.hasGoneBack && node.forgiven == 0;
+    boolean hasAlwaysBeenIntact = !node.hasGoneBack && !node.isErased;
     Require.that(
         node.isOnRecord || !hasAlwaysBeenIntact, "a start is on record before its replicas count");
     node.counts |= isWatched && !node.isWarned;

@@ -134,7 +134,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
                 _ -> new PlacementDirectory(founding, settings),
                 DirectoryProtocol.DIRECTORY,
                 Resharding.DIRECTOR,
-                Table.CLIENT, Witness.CLIENT);
+                Table.CLIENT, Witness.WRITER);
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()
@@ -166,7 +166,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
     return showingOnly(Placement.DESK, withModels(patience, splits, nodes()));
   }
 
-  /** The same with nothing hidden, where only these nodes ever lead the directory. */
+  /** The same with nothing hidden, where only these nodes, if any, ever lead the directory. */
   Piece withModels(PlacementSettings.Patience patience, int splits, List<Integer> directory) {
     return withModels(patience, splits, directory, Set.of());
   }
@@ -177,12 +177,10 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
       int splits,
       List<Integer> directory,
       Set<Integer> unavailable) {
-    Piece all =
-        placement(patience)
-            .and(
-                TablePieces.model(
-                    ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), directory, TableContents.EMPTY))
-            .and(witness()).and(anyTenant());
+    Piece all = placement(patience).and(witness()).and(anyTenant());
+    if (!directory.isEmpty()) {
+      all = all.and(TablePieces.model(ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), directory, TableContents.EMPTY));
+    }
     int founders = founding.shards().size();
     ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));
     for (ReplicaGroup shard : founding.shards()) {
