@@ -309,6 +309,12 @@ final class Segment {
     return true;
   }
 
+  /** Whether a block was begun at {@link #end}, as far as its first bytes show. */
+  boolean hasBegunBlock() throws IOException {
+    ByteBuffer stamp = read(path, file, end, Long.BYTES);
+    return stamp != null && stamp.getLong() == stampAt(end);
+  }
+
   /**
    * Whether a block was begun beyond {@link #end}. No block is begun until the one before it is
    * synced, so this is what tells damage from a torn tail. Either end of that block will do, since

@@ -3,6 +3,9 @@ package dev.piecewise.runtime.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.TreeSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -26,7 +29,8 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a view of a whole array.
 final class SegmentFiles {
-  private static final String LIVE = ".log";
+  private static final Logger log = LoggerFactory.getLogger(SharedLog.class);
+private static final String LIVE = ".log";
   private static final String SPARE = ".spare";
   private static final int MAX_SPARES = 4;
 
@@ -70,6 +74,15 @@ final class SegmentFiles {
                 throw damageAtEndOf(segment);
               });
       carried = torn == null ? List.of() : torn.intact();
+      if (torn == null ? newest().hasBegunBlock() : !torn.lost().isEmpty()) {
+        log.warn(
+            "The last block of {}, at byte {}, is incomplete. Dropped its writes of {}. That is"
+                + " harmless if a crash tore it. If it was damaged later, they may have been"
+                + " confirmed.",
+            pathOf(newest().sequence(), LIVE),
+            newest().end(),
+            torn == null ? "all machines" : new TreeSet<>(torn.lost()));
+      }
       newest().secureLastBlock();
     }
     var first = new LogBlock(new byte[Segment.PAGE_BYTES]);

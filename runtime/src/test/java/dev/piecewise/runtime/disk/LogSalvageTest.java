@@ -4,6 +4,8 @@ import static dev.piecewise.runtime.disk.Segment.PAGE_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import dev.piecewise.machine.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +79,35 @@ class LogSalvageTest {
       assertThat(rowsIn(indexes)).isEqualTo(expected);
       segmentFiles.close();
     }
+  }
+
+  @Test
+  void aDroppedWriteIsLoggedOnceWithItsOwner() throws IOException {
+    byte[] bytes = write(false);
+    bytes[new String(bytes, ISO_8859_1).indexOf("a3")] ^= 1;
+    Files.write(file(), bytes);
+    assertThat(loggedByARecovery()).contains("The last block of " + file(), "writes of [a]");
+    assertThat(loggedByARecovery()).isEmpty();
+  }
+
+  @Test
+  void soIsABlockOfWhichOnlyTheBeginningWasWritten() throws IOException {
+    Files.write(file(), Arrays.copyOf(write(false), 3 * PAGE_BYTES + 40));
+    assertThat(loggedByARecovery()).contains("writes of all machines");
+  }
+
+  private String loggedByARecovery() throws IOException {
+    PrintStream standard = System.err;
+    var logged = new ByteArrayOutputStream();
+    var segmentFiles = new SegmentFiles(folder, StoreKind.LOG);
+    System.setErr(new PrintStream(logged, true, ISO_8859_1));
+    try {
+      segmentFiles.recover((_, _) -> {});
+    } finally {
+      System.setErr(standard);
+      segmentFiles.close();
+    }
+    return logged.toString(ISO_8859_1);
   }
 
   /** The label of the torn block shows that the damaged one was synced. */

@@ -1,5 +1,8 @@
 package dev.piecewise.store.placement;
 
+import java.util.ArrayList;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -43,6 +46,16 @@ final class DrivenDirectory {
   /** Whether shards answer the orders to move. */
   boolean movesEnd = true;
 
+  /** The latest record at each location. */
+  final Map<String, WitnessRecord> witnessed = new HashMap<>();
+
+  final Set<String> hungWitnesses = new HashSet<>();
+  final List<DiskMark> startsInWitness = new ArrayList<>();
+  long highestEpochTold;
+
+  /** To its table. */
+  int writes;
+
   private final Queue<Sent> sent = new ArrayDeque<>();
   private final Map<Long, ChangeOutcome> outcomes = new HashMap<>();
   private final Context context = context();
@@ -50,6 +63,7 @@ final class DrivenDirectory {
   private final TopologyStore topologyStore;
   private DirectoryLeader directoryLeader;
   private long requests;
+  private long now;
 
   /** The directory is on nodes 0, 1 and 2. Nothing is balanced. */
   DrivenDirectory(int nodes, List<List<Integer>> shards) {
@@ -96,6 +110,7 @@ final class DrivenDirectory {
 
   void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
+ now++;
       directoryLeader.remind(DirectoryLeader.Reminder.TICK, context);
       deliver();
       for (var clusterMember : chart().members()) {
@@ -107,7 +122,7 @@ final class DrivenDirectory {
                   clusterMember.addresses(),
                   epoch,
                   epoch,
-                  Optional.empty(), List.of(), Optional.empty()),
+                  Optional.empty(), List.of(), Optional.of(new DiskMark(clusterMember.id(), 1, 1, now))),
               context);
         }
       }
@@ -119,8 +134,14 @@ final class DrivenDirectory {
   private void deliver() {
     for (Sent next = sent.poll(); next != null; next = sent.poll()) {
       switch (next.message()) {
-        case Table.Write _ -> directoryLeader.written(context);
-        case Witness.Write(String location, var record, _) -> directoryLeader.hear(new Witness.Written(location, record, List.of()), context);
+        case Table.Write _ -> {
+          writes++;
+          directoryLeader.written(context);
+        }
+        case Witness.Write write when !hungWitnesses.contains(write.location()) ->
+            directoryLeader.hear(witness(write.location(), write.record()), context);
+        case DirectoryProtocol.TopologyUpdate news ->
+            highestEpochTold = Math.max(highestEpochTold, news.changes().epoch());
 case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
         case DirectoryProtocol.ForwardedReply(_, var answer) ->
             outcomes.put(answer.id(), answer.outcome());
@@ -131,6 +152,14 @@ case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context
         default -> {}
       }
     }
+  }
+
+  private Witness.Reply witness(String location, WitnessRecord record) {
+    WitnessRecord latest =
+        witnessed.merge(location, record, (old, _) -> record.isLaterThan(old) ? record : old);
+    return latest.equals(record)
+        ? new Witness.Written(location, record, startsInWitness)
+        : new Witness.Superseded(location, latest);
   }
 
   private void obey(Resharding.Order order, Ref<?> replica) {

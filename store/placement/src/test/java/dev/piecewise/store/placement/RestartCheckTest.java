@@ -1,0 +1,272 @@
+package dev.piecewise.store.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.placement.checks.PlacementScenario;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A node with one replica has run for a while, and restarts. Six other nodes are silent. */
+class RestartCheckTest {
+  private static final Topology FOUNDING =
+      PlacementScenario.of(7, List.of(0, 2, 3), List.of(List.of(0, 1, 2))).founding();
+  private static final String WITNESS = FOUNDING.witness();
+
+  private final DrivenNode node = new DrivenNode(FOUNDING);
+
+  /** One mark behind {@link #recorded}. */
+  private final Map<Bytes, Object> oldDisk;
+
+  private final DiskMark recorded;
+
+  RestartCheckTest() {
+    hearDirectory(Optional.empty());
+    hearDirectory(node.reported());
+    node.pass(3);
+    oldDisk = node.snapshot();
+    node.pass(1);
+    recorded = node.reported().orElseThrow();
+  }
+
+  @Test
+  void anOrdinaryRestartCountsOnceItsStartIsLoggedAndNeverAsksTheWitness() {
+    node.restart();
+    hearDirectory(Optional.of(recorded));
+    assertThat(isListed()).isFalse();
+
+    hearDirectory(node.reported());
+    node.pass(10);
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+    assertThat(node.sent(Witness.Request.class)).isEmpty();
+  }
+
+  @Test
+  void afterAPowerCutTheWitnessIsEnoughOnceItHasTheNewStart() {
+    node.restart();
+    hearWitness(FOUNDING);
+    assertThat(isListed()).isFalse();
+
+    node.receive(new Witness.StartRecorded(WITNESS, start()));
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
+  }
+
+  @Test
+  void aDiskThatIsOneMarkBehindMakesItsReplicaLostBeforeItIsListed() {
+    node.restartOn(oldDisk);
+    hearWitness(FOUNDING);
+    assertLostAndThenListed();
+    assertThat(node.sent(Witness.RecordStart.class)).isEmpty();
+  }
+
+  @Test
+  void soDoesACopyOfAStoppedNodeThatHasStartedSince() {
+    Map<Bytes, Object> stopped = node.snapshot();
+    node.restart();
+    hearWitness(FOUNDING);
+    DiskMark unknown = start();
+
+    node.restartOn(stopped);
+    hearWitness(FOUNDING, unknown);
+    assertLostAndThenListed();
+  }
+
+  @Test
+  void soDoesAFolderFromBeforeThereWereMarks() {
+    var unmarked = new TreeMap<>(oldDisk);
+    unmarked.remove(DirectoryRows.MARKS);
+    node.restartOn(unmarked);
+    hearWitness(FOUNDING);
+    assertLostAndThenListed();
+  }
+
+  /** The new mark is not behind, so after the crash only the disk knows that it was. */
+  @Test
+  void theLossIsStoredBeforeTheNewMarkIsRecorded() {
+    node.restartOn(oldDisk);
+    node.receive(answer(Optional.of(recorded)));
+    assertThat(node.reported()).isEmpty();
+    node.finishSyncs();
+    Optional<DiskMark> logged = node.reported();
+
+    node.restart();
+    hearDirectory(logged);
+    hearDirectory(node.reported());
+    assertLostAndThenListed();
+
+    node.receive(new ReplicaLifecycle.RollbackStored(0));
+    node.pass(1);
+    logged = node.reported();
+    node.restart();
+    hearDirectory(logged);
+    assertThat(notices()).isEmpty();
+    assertThat(node.status().disk()).isNotEqualTo(DiskVerdict.OLD);
+  }
+
+  @Test
+  void noMarkIsWrittenOrShownUntilTheOldOneHasBeenJudged() {
+    node.restartOn(oldDisk);
+    node.pass(100);
+    assertThat(node.snapshot()).isEqualTo(oldDisk);
+    assertThat(node.reported()).isEmpty();
+
+    node.restart();
+    hearWitness(FOUNDING);
+    assertLostAndThenListed();
+  }
+
+  /** Damage empties the agent's disk, and leaves the replicas' whole. */
+  @Test
+  void aMarkThatDamageHasDestroyedIsNotBehindAndTheWitnessReplacesTheTopology() {
+    node.restartOn(Map.of());
+    hearWitness(moved());
+    assertThat(node.status().chart()).isEqualTo(moved());
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+  }
+
+  @Test
+  void norIsItAfterACrashWithATopologyAndNoMarkYet() {
+    node.restartOn(Map.of());
+    node.receive(new DirectoryProtocol.TopologyReply(0, answer(Optional.empty()).news()));
+    node.finishSyncs();
+
+    node.restart();
+    hearWitness(FOUNDING);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
+  }
+
+  @Test
+  void aWitnessThatLagsByManyStartsFindsNothingWrong() {
+    Optional<DiskMark> logged = Optional.of(recorded);
+    for (int restart = 0; restart < 40; restart++) {
+      node.restart();
+      hearDirectory(logged);
+      logged = node.reported();
+    }
+    node.restart();
+    hearWitness(FOUNDING);
+    assertThat(start().serial()).isGreaterThan(logged.orElseThrow().serial());
+    assertThat(notices()).isEmpty();
+  }
+
+  /** It may be a trial restore, and its start would make the live node's disk seem old. */
+  @Test
+  void aCopiedFolderNeverWritesToTheWitnessNorTakesItsTopology() {
+    node.place++;
+    for (int restart = 0; restart < 2; restart++) {
+      node.restart();
+      hearWitness(restart == 0 ? FOUNDING : moved());
+      node.pass(5);
+      assertThat(node.sent(Witness.RecordStart.class)).isEmpty();
+      assertThat(node.status().chart()).isEqualTo(FOUNDING);
+    }
+  }
+
+  @Test
+  void anOldDiskWithAnOldTopologyListsNothing() {
+    node.restartOn(oldDisk);
+    hearWitness(moved());
+    assertThat(notices()).containsExactly(new ReplicaLifecycle.DiskRolledBack());
+    assertThat(node.status().chart()).isEqualTo(FOUNDING);
+  }
+
+  @Test
+  void aWitnessWithAnOlderTopologyThanTheNodeIsNotBelieved() {
+    node.receive(new DirectoryProtocol.TopologyReply(0, news(moved())));
+    node.finishSyncs();
+    node.restart();
+    hearWitness(FOUNDING);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.WAITING);
+    assertThat(node.status().witnessProblem()).isPresent();
+  }
+
+  @Test
+  void aFormerWitnessSendsTheNodeOnAndJudgesNothing() {
+    var settings = new ClusterSettings(1, "next", WITNESS, 0);
+    node.restartOn(oldDisk);
+    hearWitness(FOUNDING.with(new Topology(1, List.of(), List.of(), Optional.of(settings))));
+    assertThat(node.sent(Witness.Read.class).getLast().location()).isEqualTo("next");
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.WAITING);
+  }
+
+  @Test
+  void withNeitherInReachItWaitsForAResumeOfThisVeryStart() {
+    long earlier = node.status().start();
+    node.restart();
+    node.pass(100);
+    assertThat(node.sent(Witness.Read.class)).as("one hung request is enough").hasSize(1);
+    assertThat(node.status().witnessProblem()).isPresent();
+
+    node.receive(new DirectoryProtocol.Resume(earlier, 0));
+    node.receive(new DirectoryProtocol.Resume(node.status().start(), 1));
+    node.pass(1);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.WAITING);
+    assertThat(isListed()).isFalse();
+
+    node.receive(new DirectoryProtocol.Resume(node.status().start(), 0));
+    node.finishSyncs();
+    assertThat(isListed()).isTrue();
+  }
+
+  private void assertLostAndThenListed() {
+    assertThat(notices())
+        .containsExactly(
+            new ReplicaLifecycle.DiskRolledBack(),
+            new ReplicaLifecycle.ListedInTopology(0, List.of(0, 1, 2)));
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.OLD);
+  }
+
+  private boolean isListed() {
+    return !node.sent(ReplicaLifecycle.ListedInTopology.class).isEmpty();
+  }
+
+  private List<ReplicaLifecycle.Notice> notices() {
+    return node.sent(ReplicaLifecycle.Notice.class).stream()
+        .filter(notice -> !(notice instanceof ReplicaLifecycle.ShardMapUpdate))
+        .toList();
+  }
+
+  private DiskMark start() {
+    return node.sent(Witness.RecordStart.class).getLast().mark();
+  }
+
+  private void hearDirectory(Optional<DiskMark> mark) {
+    node.receive(answer(mark));
+    node.finishSyncs();
+  }
+
+  private DirectoryProtocol.MarkOnRecord answer(Optional<DiskMark> mark) {
+    return new DirectoryProtocol.MarkOnRecord(node.status().start(), mark, news(FOUNDING));
+  }
+
+  private static DirectoryProtocol.TopologyUpdate news(Topology topology) {
+    return new DirectoryProtocol.TopologyUpdate(
+        topology.fingerprint(), topology, 0, Optional.empty(), TopologyTimelines.NONE);
+  }
+
+  private void hearWitness(Topology topology, DiskMark... starts) {
+    node.pass(2);
+    assertThat(node.sent(Witness.Read.class)).hasSize(1);
+    var record = new WitnessRecord(1, topology, List.of(recorded));
+    node.receive(new Witness.Contents(WITNESS, Optional.of(record), List.of(starts)));
+    node.finishSyncs();
+  }
+
+  private static Topology moved() {
+    ReplicaGroup shard = FOUNDING.group(0).orElseThrow().aimedAt(List.of(1, 2, 4)).inEpoch(1);
+    return FOUNDING.with(new Topology(1, List.of(), List.of(shard)));
+  }
+}
