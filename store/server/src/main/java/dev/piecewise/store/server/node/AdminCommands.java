@@ -171,7 +171,7 @@ final class AdminCommands implements AutoCloseable {
         complete,
         node.isDiskHung(),
         host.chart().epoch(),
-        witnessAdmin.report(host, Optional.empty()),
+        witnessAdmin.report(host),
         node.heard(),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),

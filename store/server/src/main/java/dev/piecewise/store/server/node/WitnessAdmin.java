@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
@@ -64,8 +65,12 @@ public final class WitnessAdmin {
     throw new IllegalArgumentException("WITNESS takes RESERVE, CHECK or RESUME");
   }
 
-  /** The directory's leader meets the witness's problems each second, and others at their start. */
-  DiskReport report(NodeAgent.Status agent, Optional<String> directoryProblem) {
+  /** Blocks. The directory's leader meets the witness's problems each second, and others at their start. */
+  DiskReport report(NodeAgent.Status agent) {
+    Optional<String> directoryProblem =
+        node.inspect(DirectoryProtocol.directoryAt(node.id()), PlacementDirectory.class, PlacementDirectory::witnessProblem)
+            .exceptionally(_ -> Optional.empty())
+            .join();
     return new DiskReport(
         agent.disk(),
         agent.start(),
