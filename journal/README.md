@@ -14,7 +14,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
-| The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) |
+| The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [The witness's files](witness-files.md) · [Peer names](peer-names.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [What status may call healthy](status.md) · [Followers that lag](laggards.md) · [Budgets in bytes](byte-budgets.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |
 | Speed | [What the latest fixes cost](cost-of-the-fixes.md) · [Rounds, spaced syncs and the latest figures](rounds.md) · [One core](one-core.md) · [Resends](resends.md) · [Beats and stages](beats.md) · [The figures](speed.md), and [earlier ones](speed-earlier.md) · [An hour](hour.md) · [A fair Ignite](ignite.md) |
 | From outside | [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [The audit](audit.md) · [Faults that it lacked](audit-new-faults.md) · [Every audit](audit-runs.md) · [An independent review](review.md) · [Changed tests](changed-tests.md) |
@@ -44,14 +44,14 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed as far as is possible |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
-| B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed as far as is possible |
+| B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed |
 | B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
 | B21 | [The last copy of a shard erased itself](bug-21-last-copy-is-erased.md) | Fixed |
 | B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
-| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Partly fixed |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Fixed |
 | B24 | [Replaced processes that came back decided differently](bug-24-replaced-processes.md) | Fixed as far as is possible |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
-| B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed as far as is possible |
+| B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed |
 | B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Fixed |
 | B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
 | B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |
@@ -98,7 +98,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B70 | [Recurring elections stop a split, and the forgetting of ids](bug-70-elections-stop-splits.md) | Fixed |
 | B71 | [Bug 71: `--found` reported success when its log was not written](bug-71-found-without-a-log.md) | Fixed |
 | B72 | [`client_info()` of redis-py failed](bug-72-client-info.md) | Fixed |
-| B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Partly fixed |
+| B73 | [Two old deaths turn a restart into a lasting outage](bug-73-two-old-deaths.md) | Fixed |
 | B74 | [One spare node that the shards cannot reach stops every repair](bug-74-unreachable-spare.md) | Fixed |
 | B75 | [Bug 75: `up --nodes N` took more memory than the machine has](bug-75-more-heap-than-memory.md) | Fixed |
 | B84 | [A stranger passes a handshake on to a node that restarts](bug-84-relayed-handshake.md) | Fixed |
@@ -108,7 +108,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B92 | [A lookup in a constant set was refused if its key was computed](bug-92-lookups-were-refused.md) | Fixed |
 | B94 | [Shards went on reading large values for clients that had gone](bug-94-abandoned-large-reads.md) | Fixed |
 | B118 | [A copy of a salvaged table made an old log trusted](bug-118-copy-of-a-salvage.md) | Fixed |
-| B135 | [Old disks served a shard that had gone to nodes which they took for absent](bug-135-absent-nodes-had-no-witness.md) | Partly fixed |
+| B135 | [Old disks served a shard that had gone to nodes which they took for absent](bug-135-absent-nodes-had-no-witness.md) | Fixed |
 | B136 | [Each election kept a new node waiting for its share](bug-136-election-delays-a-new-node.md) | Fixed |
 | B121 | [A leader that restarted at once could need a whole copy](bug-121-snapshot-after-a-short-silence.md) | Fixed |
 | B139 | [A child could cut its first generation short](bug-139-stale-progress-in-a-child.md) | Fixed |
@@ -154,7 +154,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
-| B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Partly fixed |
+| B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |

@@ -20,4 +20,6 @@ it is enough to start the other one.
 the day of the snapshot, when nodes 6 and 7 were dead, and B73 demands that they serve then. So only undoing B73's fix would close it. That was not done, since its outage follows any two old deaths, while this takes six disks that
 go back in place and a partition. The operator's own cure for B73, to remove the dead nodes and add new ones, is open to B26 with three such disks.
 
-**The test of the remainder.** `known-issues/run B135` runs [former-nodes-and-returned-ones.py](../testing/known-issues/scripts/former-nodes-and-returned-ones.py), which is expected to fail.
+**The test of the remainder.** `known-issues/run B135` runs `former-nodes-and-returned-ones.py`, which is expected to fail.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `GrownClusterTest.formerNodesDoNotServeAShardThatHasGoneToNodesWhichTheyTookForDead` has taken the place of the script.

@@ -25,3 +25,5 @@ A second review found that this change could stop an election for good. Only a r
 Every candidate now asks them (`GuestElectionTest`, which failed before).
 
 A third review read the changes that came with histories. `store.former-sole-member` ran in [a build that allows no refusal](bug-16-abandoned-history.md), and found nothing.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `GrownClusterTest.aFounderThatKnowsNoOtherNodeDoesNotServeAlone` has taken the place of the script.

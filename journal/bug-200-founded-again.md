@@ -27,3 +27,5 @@ given up. The two clusters never mix, and the old one keeps its data. `founded-a
 
 **Review.** An independent test found that only the directory's leader dials a founder that holds no replica, so one cut link is enough to bring the bug back. To have every member dial the first founder would close that, and was not tried.
 It also saw that a folder of an earlier founding that had grown no longer exits with 2 while its own members are silent. It stays up, and answers `-TRYAGAIN`.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `BootstrapTest.aSecondFoundingNeitherReplacesAGrownClusterNorStopsItsMembers` has taken the place of the script.

@@ -70,7 +70,7 @@ shared a transaction with, where it used to need only its own nodes and the topo
 
 **The remainder, and why it has no fix.** If all three disks of a shard go back, the writes since are gone. Where no other shard has acted on one, every node sees just what it would after a power cut, which must heal unattended.
 A coordinator that had the votes may confirm such a write even after the restore, since it can be paused between its last check and its reply. The write is then lost whole, like any other that the snapshots lack.
-`known-issues/run B23` runs [a-lost-vote-is-counted-late.py](../testing/known-issues/scripts/a-lost-vote-is-counted-late.py), which shows that and is expected to fail. It cannot tell, and says so loudly, if it sees half of the write.
+`known-issues/run B23` runs `a-lost-vote-is-counted-late.py`, which shows that and is expected to fail. It cannot tell, and says so loudly, if it sees half of the write.
 
 **A lost refusal.** If the lost vote was a decline, and a copy of the prepare is held up across the restore too, the shard may vote yes on it. The transaction then commits whole, though its client was told that it had not. An independent test saw that once.
 The fix left to try is that each prepare names the origin under which its attempt began, so that a shard refuses attempts from before its restart. That changes every commit, and was not tried. This route has no case of its own, since its script mostly misses the race.
@@ -91,3 +91,5 @@ A second independent test found no false stop in about 60 ordinary faults, and t
 And a corroboration grew old while the canvass waited (`CitationsTest.soIsWhatWasCorroboratedWhileTheCanvassWaited`). Both tests failed before.
 A third independent test found that a corroboration still grew old if the candidate lost its quorum after its canvass. A replica that objects to a canvass now doubts its own citations (`CitationsTest.andWhatWasCorroboratedAfterItIfTheVotersCanvassShowsTheLoss`).
 By reading, a leader that is still a suspect, or was just forced, counts restarted followers without an election. And a shard that cites an earlier namesake of a child stops that child at its next restart, until `recover` is run.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `OldDisksTest.aShardThatHasLostAVoteDoesNotServeWhileACoordinatorMayCountIt` has taken the place of the script.

@@ -13,6 +13,8 @@ Nodes that do serve in this way [stop as soon as they hear better](bug-04-remove
 **Why the rest cannot be fixed.** After a snapshot of a block device, every byte that a node can read is what it would be after that power cut, and so is every message. Only the clock differs, and a power cut may last for any time.
 So the nodes serve in both cases or in neither, and a restart of all nodes on their own disks must stay unattended. [former-replicas.md](former-replicas.md) has more.
 
-**The test.** `known-issues/run B26` runs [former-nodes-that-are-cut-off.py](../testing/known-issues/scripts/former-nodes-that-are-cut-off.py) with disks that go back in place, and is expected to fail.
+**The test.** `known-issues/run B26` runs `former-nodes-that-are-cut-off.py` with disks that go back in place, and is expected to fail.
 
 **Review.** An independent review reran the script with copied files: the former nodes neither answer nor write. It saw the test fail when every folder has the same place.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `GrownClusterTest.removedFoundersThatReachNoRealNodeDoNotServe` has taken the place of the script.

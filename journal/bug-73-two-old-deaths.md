@@ -27,7 +27,7 @@ or a new node. Six traces were edited to name the new field, and `NodeTest` expe
 Some limit is needed. Of five nodes, let two be absent, return, and be given the directory and the shard, and then restore the other three and cut them off. They see what they would see after a power cut. So either
 they wait, or the two that returned can never replace a node of the directory, which then has no spare at all.
 
-**The test of the remainder.** `known-issues/run B73` runs [two-old-deaths.py](../testing/known-issues/scripts/two-old-deaths.py) on six nodes, which is expected to fail.
+**The test of the remainder.** `known-issues/run B73` runs `two-old-deaths.py` on six nodes, which is expected to fail.
 
 **The fix left to try.** Let the operator choose that loss of spares in a small cluster. Or let the directory take one returned node, which the argument allows as it allows one new node; a cluster of five would then keep a spare for one
 death, though not for a second.
@@ -35,3 +35,5 @@ death, though not for a second.
 **Review.** An independent review broke the first form of the argument on real nodes, which is [B135](bug-135-absent-nodes-had-no-witness.md). It also made `recover` prefer nodes that were never absent (`RecoveryAdminTest`). By reading, it found
 no harm in an era that begins without the absent nodes, since `recover` itself knows nothing of absences. Absences alone never leave fewer than six nodes for the directory, but they are never undone, so a cluster whose nodes keep dying and returning
 tends towards six. From there on it has this bug again. If four of the six then die or are removed, the directory has no spare until a node is added, and while one of its nodes is dead, no node completes its return.
+
+**The cure.** The argument above assumed that all memory is on the nodes' own disks. [The witness](witness-files.md) is not, and `OldDeathsTest` has taken the place of the script.

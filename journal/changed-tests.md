@@ -630,3 +630,14 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+# For the witness
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and the audit that run `--found` name a witness, and `LoadingTest` gives its local cluster a founding as `up` does | Only the new, required input was added |
+| `BootstrapTest` prepares all folders before it starts any, and erases the witness before it founds again | The documents always demanded the first. Without the second, `--found` is now refused, which a test asserts |
+| Its foreign folder must show a witness of another cluster, where `status` had to name two silent nodes | It must still answer nothing for 8 s, and exit with 2 once the others run. The reason for the wait has changed |
+| Its second founding is refused by `--found` with all nodes down, where the first start refused it only if others dialled | Stricter: the old test accepted that founding, which was B200. The members must still outlive a rival, and now also serve their data |
+| `OldDeathsTest` has six nodes where it had eight, restarts all of them, and no longer counts absences | Stricter: it is the case that stayed open as B73. Absences are gone |
+| Two tests of `ClusterSnapshotTest`, on awaited nodes and rival histories, are replaced by four on old disks, waiting nodes and `resume`. `DiagnosisTest` passes no number of silent nodes to bear | They tested the reports of `TopologySync`, which is gone |

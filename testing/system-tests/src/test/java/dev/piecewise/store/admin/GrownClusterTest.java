@@ -39,7 +39,9 @@ class GrownClusterTest {
 
       nodes.killAll();
       backups.putBack(founder);
-      assertNeverServe(nodes, foundersOf(grown));
+      assertWaitWithoutTheWitness(nodes, foundersOf(grown));
+      nodes.await("the disk is old", () -> nodes.status().nodes().getFirst().oldDisk());
+      assertNeverAnswers(nodes.connect(0), "k");
 
       nodes.describe(grown);
       for (int node : joiners) {
@@ -64,7 +66,10 @@ class GrownClusterTest {
 
       nodes.killAll();
       backups.putBack(founders);
-      assertNeverServe(nodes, foundersOf(grown));
+      assertWaitWithoutTheWitness(nodes, foundersOf(grown));
+      for (int node : founders) {
+        nodes.awaitLog(node, "has been removed from the cluster");
+      }
 
       // Only nodes that joined are left, and they heal by the founders' witness.
       nodes.killAll();
@@ -148,7 +153,8 @@ class GrownClusterTest {
     return backups;
   }
 
-  private static void assertNeverServe(SeparateNodes nodes, ClusterConfig old) throws Exception {
+  /** Starts the old nodes while the witness is away, and in the end brings it back. */
+  private static void assertWaitWithoutTheWitness(SeparateNodes nodes, ClusterConfig old) throws Exception {
     nodes.describe(old);
     Scenes.unmount(nodes.witness());
     startAll(nodes, old.ids());
@@ -158,10 +164,6 @@ class GrownClusterTest {
     assertNeverAnswers(nodes.connect(0), "k");
     assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(old.ids());
     Scenes.mount(nodes.witness());
-    nodes.await(
-        "the disks are old",
-        () -> nodesThat(Status.Node::oldDisk, nodes.status()).equals(old.ids()));
-    assertNeverAnswers(nodes.connect(0), "k");
   }
 
   private static void startAll(SeparateNodes nodes, List<Integer> ids) throws IOException {
