@@ -3,9 +3,6 @@ package dev.piecewise.runtime.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.TreeSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,10 +13,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of the shared log. The writer adds at one end and the cleaner retires from the other.
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a view of a whole array.
 final class SegmentFiles {
   private static final Logger log = LoggerFactory.getLogger(SharedLog.class);
-private static final String LIVE = ".log";
+  private static final String LIVE = ".log";
   private static final String SPARE = ".spare";
   private static final int MAX_SPARES = 4;
 

@@ -173,7 +173,9 @@ final class ChangeValidator {
       return pin(replicaGroup, true);
     }
     for (int node : to) {
-      if (replicaGroup.members().contains(node) ? nodeLiveness.isDead(node) : nodeLiveness.isDown(node)) {
+      if (replicaGroup.members().contains(node)
+          ? nodeLiveness.isDead(node)
+          : nodeLiveness.isDown(node)) {
         return refusal(Reason.NODE_DOWN, node);
       }
     }

@@ -1,13 +1,13 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.placement.TopologyChange;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
 import java.util.Optional;
@@ -123,12 +123,15 @@ final class DirectoryLeader {
     TopologyTimelines topologyTimelines = topologyStore.draftEras().naming(origins, topology);
     if (!topologyTimelines.equals(topologyStore.draftEras())
         && mayWrite()
- && topology.members().stream()
+        && topology.members().stream()
             .filter(
                 it ->
                     it.role() == ClusterMember.Role.HOLDER
                         || it.role() == ClusterMember.Role.DRAINED)
-            .allMatch(it -> inStep.contains(it.id()) || (nodeLiveness.isDead(it.id()) && !topology.hasReplicasOn(it.id())))) {
+            .allMatch(
+                it ->
+                    inStep.contains(it.id())
+                        || (nodeLiveness.isDead(it.id()) && !topology.hasReplicasOn(it.id())))) {
       context.mark("era begun");
       topologyStore.put(topologyTimelines);
       topologyStore.flush(context);
@@ -270,7 +273,7 @@ final class DirectoryLeader {
         if (mayChange()) {
           reshardingExecutor.giveUpOnTheDead(context);
           movePlanner.plan(context);
-          }
+        }
         reportedMarks.log();
         topologyStore.flush(context);
         if (topologyStore.isIdle()) {
@@ -289,8 +292,7 @@ final class DirectoryLeader {
             clusterMember ->
                 clusterMember.role() != ClusterMember.Role.REMOVED
                     && nodeLiveness.hasMissedAReport(clusterMember.id()))
-        .forEach(
-            clusterMember -> tell(clusterMember.id(), topology.epoch(), context));
+        .forEach(clusterMember -> tell(clusterMember.id(), topology.epoch(), context));
   }
 
   /** A change that cannot reach the witness would only be begun later, when it may be unwanted. */
@@ -330,7 +332,7 @@ final class DirectoryLeader {
   }
 
   private void tell(int node, long since, Context context) {
- context.send(DirectoryProtocol.HOST.at(node), news(since, Optional.empty(), context));
+    context.send(DirectoryProtocol.HOST.at(node), news(since, Optional.empty(), context));
   }
 
   private DirectoryProtocol.TopologyUpdate news(

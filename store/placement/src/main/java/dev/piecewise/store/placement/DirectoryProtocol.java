@@ -1,6 +1,5 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -8,6 +7,7 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -37,7 +37,8 @@ public final class DirectoryProtocol {
    *
    * @param known the epoch of its chart
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
-   * @param unsure its incarnation, until it has had news that was proven fresh and its start is logged
+   * @param unsure its incarnation, until it has had news that was proven fresh and its start is
+   *     logged
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
    * @param mark its last durable one, once it has compared its disk with a {@link MarkOnRecord}
    */
@@ -47,7 +48,8 @@ public final class DirectoryProtocol {
       long known,
       long ready,
       Optional<Long> unsure,
-      List<Integer> kept, Optional<DiskMark> mark)
+      List<Integer> kept,
+      Optional<DiskMark> mark)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);
@@ -113,8 +115,7 @@ public final class DirectoryProtocol {
   public record TopologyQuery(int node, long known) implements ToNodeAgent {}
 
   /** Answers a {@link TopologyQuery} with all that the node knows beyond it. */
-  public record TopologyReply(int node, TopologyUpdate news)
-      implements ToNodeAgent {}
+  public record TopologyReply(int node, TopologyUpdate news) implements ToNodeAgent {}
 
   /** From a host, for the replica of the cited shard. See {@code Log.Corroborate}. */
   public record VerifyDependency(LogDependency origin, int node) implements ToNodeAgent {}

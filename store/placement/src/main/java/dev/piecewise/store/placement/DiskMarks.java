@@ -60,7 +60,7 @@ final class DiskMarks {
    * Compares the disk with some marks, and begins this start's own above them. If the disk is
    * behind, one write makes its replicas lost and stores the new mark, which hides that it was.
    */
-  void compare(List<DiskMark> onRecord,  Context context) {
+  void compare(List<DiskMark> onRecord, Context context) {
     MarkHistory before = history;
     long highest =
         onRecord.stream()
@@ -81,7 +81,10 @@ final class DiskMarks {
       long serial = Math.max(context.clockMillis(), Math.max(highest, history.lastSerial()) + 1);
       long count = written == null ? 0 : written.count() + 1;
       changes.add(new Disk.Delete(DirectoryRows.UNUSED));
-      write(new DiskMark(context.self().node(), serial, context.incarnation(), count), changes, context);
+      write(
+          new DiskMark(context.self().node(), serial, context.incarnation(), count),
+          changes,
+          context);
     }
   }
 

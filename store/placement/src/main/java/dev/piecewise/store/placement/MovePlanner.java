@@ -110,11 +110,7 @@ final class MovePlanner {
 
   private static List<ReplicaGroup> withoutASpare(List<ReplicaGroup> groups, NodeLoads nodeLoads) {
     return groups.stream()
-        .filter(
-            replicaGroup ->
-                nodeLoads
-                    .spareBesides(replicaGroup.members())
-                    .isEmpty())
+        .filter(replicaGroup -> nodeLoads.spareBesides(replicaGroup.members()).isEmpty())
         .toList();
   }
 

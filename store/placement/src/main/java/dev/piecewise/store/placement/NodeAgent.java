@@ -84,7 +84,6 @@ public final class NodeAgent implements Machine<Object> {
       Topology chart,
       boolean informed,
       boolean sure,
-      
       List<Integer> groups,
       DiskVerdict disk,
       long start,
@@ -144,7 +143,15 @@ public final class NodeAgent implements Machine<Object> {
 
   public Status status() {
     if (restartCheck == null) {
-      return new Status(topology, false, false, List.of(), DiskVerdict.WAITING, start, Witness.NONE, Optional.empty());
+      return new Status(
+          topology,
+          false,
+          false,
+          List.of(),
+          DiskVerdict.WAITING,
+          start,
+          Witness.NONE,
+          Optional.empty());
     }
     DiskVerdict verdict = diskMarks.verdict();
     return new Status(
@@ -259,7 +266,8 @@ public final class NodeAgent implements Machine<Object> {
         localReplicas.supersede(shard, topology, context.self().node());
         settle(context);
       }
-      case ReplicaLifecycle.RollbackStored(int group) -> localReplicas.forgetRollback(group, context);
+      case ReplicaLifecycle.RollbackStored(int group) ->
+          localReplicas.forgetRollback(group, context);
       case ReplicaLifecycle.HistoryDiverged(int group) ->
           localReplicas.dismiss(group, true, context);
       case ReplicaLifecycle.DependenciesUnverified(int group, List<LogDependency> cited) ->
@@ -504,19 +512,26 @@ public final class NodeAgent implements Machine<Object> {
         tell(new DirectoryProtocol.StrayTables(strays), context);
       }
     }
-    Optional<Long> unsure = sure && restartCheck.isLogged() ? Optional.empty() : Optional.of(context.incarnation());
+    Optional<Long> unsure =
+        sure && restartCheck.isLogged() ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
         new DirectoryProtocol.Heartbeat(
-            self, setting.addresses(), topology.epoch(), ready, unsure, kept, restartCheck.markToReport()),
+            self,
+            setting.addresses(),
+            topology.epoch(),
+            ready,
+            unsure,
+            kept,
+            restartCheck.markToReport()),
         context);
   }
 
   /**
    * A removed node may boot from an old disk on which it knows only other removed nodes, and would
-   * then take the silence for a power cut. Every host tells it, since it may reach only one. A node of a history that was given up
-   * believes only the directory, so it is told where that is.
+   * then take the silence for a power cut. Every host tells it, since it may reach only one. A node
+   * of a history that was given up believes only the directory, so it is told where that is.
    */
   private void tellOutsiders(Context context) {
     outsiders.addAll(topology.removedAtTheirOwnAddress());

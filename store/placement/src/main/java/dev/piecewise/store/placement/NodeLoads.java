@@ -46,7 +46,6 @@ final class NodeLoads {
                 clusterMember ->
                     clusterMember.role() == ClusterMember.Role.HOLDER
                         && usable.test(clusterMember.id()))
-            
             .map(ClusterMember::id)
             .sorted(Comparator.comparing(node -> replicas[node]))
             .toList();
@@ -64,8 +63,6 @@ final class NodeLoads {
   NodeLoads only(IntPredicate usable) {
     return new NodeLoads(this, usable);
   }
-
-  
 
   /** How many members each group should have. */
   int groupSize() {

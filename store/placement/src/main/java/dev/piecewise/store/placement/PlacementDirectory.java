@@ -1,7 +1,5 @@
 package dev.piecewise.store.placement;
 
-import java.util.Optional;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -13,9 +11,11 @@ import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One replica of the directory. While its table leads it runs a {@link DirectoryLeader}; otherwise
@@ -33,7 +33,10 @@ public final class PlacementDirectory implements Machine<Object> {
           ReplicaGroup.class,
           ClusterSettings.class,
           ChangeRecord.class,
-          TopologyTimelines.class, UnwitnessedChanges.class, LoggedMarks.class, MarkHistory.class);
+          TopologyTimelines.class,
+          UnwitnessedChanges.class,
+          LoggedMarks.class,
+          MarkHistory.class);
 
   private final Topology founding;
   private final PlacementSettings settings;
@@ -65,7 +68,8 @@ public final class PlacementDirectory implements Machine<Object> {
       case Table.Reply reply -> hearTable(reply, context);
       case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->
           origins = recoveredFromDisks.origins();
-      case DirectoryProtocol.ToDirectory _, Resharding.Report _, Witness.Reply _ when directoryLeader == null -> {}
+      case DirectoryProtocol.ToDirectory _, Resharding.Report _, Witness.Reply _
+          when directoryLeader == null -> {}
       case DirectoryProtocol.Heartbeat heartbeat -> {
         directoryLeader.hear(heartbeat, context);
         directoryLeader.beginEraIfDue(origins, context);

@@ -9,7 +9,8 @@ import java.util.Optional;
  *
  * @param tick how often a host reports
  * @param resend how often an order is repeated
- * @param directoryTicks how long a restarted node waits for the directory before it asks the witness
+ * @param directoryTicks how long a restarted node waits for the directory before it asks the
+ *     witness
  * @param replicas how many a group should have, if there are enough nodes
  * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
  *     kept for operators
@@ -40,7 +41,9 @@ public record PlacementSettings(
         Duration.ofSeconds(1),
         Duration.ofMillis(200),
         new Patience(
-            Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds), 2, 3,
+            Math.min(DOWN_TICKS, repairAfterSeconds), repairAfterSeconds, balanceAfterSeconds),
+        2,
+        3,
         16,
         1024);
   }

@@ -46,8 +46,10 @@ public final class ReplicaSupervisor implements Machine<Object> {
       }
       case ReplicaLifecycle.ListedInTopology(long membersEpoch, List<Integer> hosts) ->
           context.send(context.self(Log.REPLICA), new Log.ListedInTopology(membersEpoch, hosts));
-      case ReplicaLifecycle.DiskRolledBack() -> context.send(context.self(Log.REPLICA), new Log.DiskRolledBack());
-      case Log.RollbackStored() -> tellHost(new ReplicaLifecycle.RollbackStored(groupOf(context)), context);
+      case ReplicaLifecycle.DiskRolledBack() ->
+          context.send(context.self(Log.REPLICA), new Log.DiskRolledBack());
+      case Log.RollbackStored() ->
+          tellHost(new ReplicaLifecycle.RollbackStored(groupOf(context)), context);
       case ReplicaLifecycle.Leave(boolean abandoned) -> {
         leaving = true;
         context.send(context.self(Log.REPLICA), new Log.Retire(abandoned));

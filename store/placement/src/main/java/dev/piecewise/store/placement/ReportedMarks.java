@@ -29,7 +29,9 @@ final class ReportedMarks {
     }
   }
 
-  /** What a start is to compare its disk with. It is shown its own mark only once that is logged. */
+  /**
+   * What a start is to compare its disk with. It is shown its own mark only once that is logged.
+   */
   Optional<DiskMark> shownTo(int node, long start) {
     return Optional.ofNullable(latest.get(node))
         .filter(mark -> mark.start() != start)
@@ -45,7 +47,9 @@ final class ReportedMarks {
     }
   }
 
-  /** After a power cut all nodes start at once, so those that come during a write share the next. */
+  /**
+   * After a power cut all nodes start at once, so those that come during a write share the next.
+   */
   void logNewStarts() {
     if (hasNewStart && topologyStore.isIdle()) {
       log();

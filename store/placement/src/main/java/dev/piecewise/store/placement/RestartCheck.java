@@ -176,7 +176,10 @@ final class RestartCheck {
     } else if (recorded.epoch() < epochWhenAsked) {
       problem = Optional.of("the witness has an older topology than this node");
       return Optional.empty();
-    } else if (!recorded.withFoundingWitness(foundingWitness).witness().equals(contents.location())) {
+    } else if (!recorded
+        .withFoundingWitness(foundingWitness)
+        .witness()
+        .equals(contents.location())) {
       follow(recorded, topology, context);
       return Optional.empty();
     }

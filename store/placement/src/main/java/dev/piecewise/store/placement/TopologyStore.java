@@ -1,11 +1,9 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.placement.WitnessRecord;
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.machine.Require;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
@@ -13,6 +11,8 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +33,11 @@ final class TopologyStore {
 
   /** What the table holds after some write. */
   private record Contents(
-      Topology committed, Topology logged, TopologyTimelines eras, LoggedMarks marks, long position) {}
+      Topology committed,
+      Topology logged,
+      TopologyTimelines eras,
+      LoggedMarks marks,
+      long position) {}
 
   /** A write on its way, with what it will make true and what may then be said. */
   private record Unwritten(Contents contents, List<DirectoryProtocol.ForwardedReply> answers) {}
@@ -79,7 +83,8 @@ final class TopologyStore {
             .map(UnwitnessedChanges::changes)
             .reduce(witnessed, Topology::with);
     draftEras = DirectoryRows.erasIn(rows);
-    draftMarks = DirectoryRows.valuesIn(rows, LoggedMarks.class).stream().findAny().orElse(LoggedMarks.NONE);
+    draftMarks =
+        DirectoryRows.valuesIn(rows, LoggedMarks.class).stream().findAny().orElse(LoggedMarks.NONE);
     draftPosition = DirectoryRows.valuesIn(rows, Long.class).stream().findAny().orElse(1L);
     written = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
     sent = written;
@@ -197,7 +202,6 @@ final class TopologyStore {
 
   private void put(Topology change) {
     draft = draft.with(change);
-    
   }
 
   /** Answers a request that has been taken before, now or when it ends. False if it is new. */

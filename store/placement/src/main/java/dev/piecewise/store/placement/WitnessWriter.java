@@ -126,7 +126,8 @@ final class WitnessWriter {
     ClusterSettings settings = record.topology().settings().orElse(null);
     if (settings != null
         && !settings.formerWitness().equals(Witness.NONE)
-        && (forwarded == null || !forwarded.record().topology().settings().get().equals(settings))) {
+        && (forwarded == null
+            || !forwarded.record().topology().settings().get().equals(settings))) {
       isForwarding = true;
       forwarded = send(settings.formerWitness(), record, context);
     }

@@ -117,8 +117,7 @@ class AbandonedChartTest {
     int joinedOnTuesday = ALL.size();
     recoverOnMonday();
 
-    nodeAgent.receive(
-        new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4), context);
+    nodeAgent.receive(new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4), context);
     nodeAgent.remind(tick, context);
 
     assertThat(lastSent.get(DirectoryProtocol.HOST.at(joinedOnTuesday)))
@@ -226,7 +225,7 @@ class AbandonedChartTest {
               case "disk" -> disk;
               case "incarnation" -> INCARNATION;
               case "clockMillis" -> 0L;
-case "isDiskHung" -> false;
+              case "isDiskHung" -> false;
               case "create" -> ReplicaLifecycle.TENANT.at(SELF, (String) arguments[1]);
               case "send" -> {
                 lastSent.put(arguments[0], arguments[1]);

@@ -1,22 +1,22 @@
 package dev.piecewise.store.placement;
 
-import java.util.ArrayList;
-import dev.piecewise.store.contracts.placement.WitnessRecord;
-import dev.piecewise.store.contracts.placement.DiskMark;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,7 +110,7 @@ final class DrivenDirectory {
 
   void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
- now++;
+      now++;
       directoryLeader.remind(DirectoryLeader.Reminder.TICK, context);
       deliver();
       for (var clusterMember : chart().members()) {
@@ -122,7 +122,9 @@ final class DrivenDirectory {
                   clusterMember.addresses(),
                   epoch,
                   epoch,
-                  Optional.empty(), List.of(), Optional.of(new DiskMark(clusterMember.id(), 1, 1, now))),
+                  Optional.empty(),
+                  List.of(),
+                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now))),
               context);
         }
       }
@@ -142,7 +144,7 @@ final class DrivenDirectory {
             directoryLeader.hear(witness(write.location(), write.record()), context);
         case DirectoryProtocol.TopologyUpdate news ->
             highestEpochTold = Math.max(highestEpochTold, news.changes().epoch());
-case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
+        case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);
         case DirectoryProtocol.ForwardedReply(_, var answer) ->
             outcomes.put(answer.id(), answer.outcome());
         case DirectoryProtocol.ReachabilityProbe reachabilityProbe

@@ -40,6 +40,7 @@ class WitnessWriterTest {
     directory.dead.add(3);
     directory.pass(2 * REPAIR_SECONDS);
     directory.dead.clear();
+    directory.pass(1);
     directory.ask(new TopologyChange.SetWitness("next"));
     directory.pass(2);
     assertThat(directory.hostsOf(0)).isEqualTo(HOSTS);
@@ -54,7 +55,8 @@ class WitnessWriterTest {
   @Test
   void aDirectoryThatHasGoneBackNeverReplacesALaterTopology() {
     Topology later = directory.chart().with(new Topology(9, List.of(), List.of()));
-    var record = new WitnessRecord(directory.witnessed.get(witness).position() + 3, later, List.of());
+    var record =
+        new WitnessRecord(directory.witnessed.get(witness).position() + 3, later, List.of());
     directory.witnessed.put(witness, record);
     directory.pass(20);
     assertThat(directory.witnessed.get(witness)).isEqualTo(record);

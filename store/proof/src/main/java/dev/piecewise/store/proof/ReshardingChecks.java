@@ -173,7 +173,7 @@ final class ReshardingChecks {
         placementScenario
             .placementWithTenants(patience, ReshardingChecks::readersOn)
             .and(PlacementScenario.nobodyWatching())
-.and(placementScenario.witness())
+            .and(placementScenario.witness())
             .and(ShardPieces.promising(participants(placementScenario), Map.of()))
             .and(tables())
             .and(logs(placementScenario, replicas))

@@ -124,8 +124,10 @@ public final class StorePlan implements Suite {
             PlacementScenario.anyTenant(),
             "stands for the creation and erasure of a replica, which store.resharding runs for"
                 + " real")
-        .assuming(PlacementScenario.SMALL.witness(), "stands for a folder that does not go back with the nodes' disks")
-.assuming(PlacementPieces.anyOperator(NODES, List.of(), 0), "asks for any change")
+        .assuming(
+            PlacementScenario.SMALL.witness(),
+            "stands for a folder that does not go back with the nodes' disks")
+        .assuming(PlacementPieces.anyOperator(NODES, List.of(), 0), "asks for any change")
         .assuming(
             StorePieces.anyClients(COORDINATORS.subList(0, 1), List.of(List.of()), 0, false),
             "asks whatever a connection could")

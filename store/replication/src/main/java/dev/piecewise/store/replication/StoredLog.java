@@ -63,8 +63,9 @@ final class StoredLog {
   private final long place;
 
   /**
-   * Whether this log was last cleared at another place, or its disk has gone back since. The original may have gone on, or may still
-   * be running, so a copy proves no more than a log that is refilling.
+   * Whether this log was last cleared at another place, or its disk has gone back since. The
+   * original may have gone on, or may still be running, so a copy proves no more than a log that is
+   * refilling.
    */
   private boolean copied;
 
@@ -206,7 +207,7 @@ final class StoredLog {
             new Disk.Delete(BASE),
             new Disk.Delete(REFILLING),
             new Disk.Delete(ROLLED_BACK),
-new Disk.Delete(COMMITTED_ORIGIN),
+            new Disk.Delete(COMMITTED_ORIGIN),
             new Disk.Delete(ForcedRestart.TARGET),
             abandoned
                 ? new Disk.Delete(FLOOR)

@@ -72,11 +72,13 @@ public final class Witness {
   public record StartRecorded(String location, DiskMark mark) implements Reply {}
 
   /**
-   * The record is the latest, or equal to the latest. A reply may outlive the client that asked, so this one repeats the record.
+   * The record is the latest, or equal to the latest. A reply may outlive the client that asked, so
+   * this one repeats the record.
    *
    * @param starts those of all nodes that this record does not replace, for the directory to log
    */
-  public record Written(String location, WitnessRecord record, List<DiskMark> starts) implements Reply {
+  public record Written(String location, WitnessRecord record, List<DiskMark> starts)
+      implements Reply {
     public Written {
       starts = List.copyOf(starts);
     }

@@ -6,7 +6,8 @@ import java.util.List;
  * What the directory's leader copies to the {@link Witness}, after its log has committed all of it.
  * The store adds the name of the cluster's founding.
  *
- * @param position its place in the directory's log: a number that was logged for it, above those of the records before
+ * @param position its place in the directory's log: a number that was logged for it, above those of
+ *     the records before
  * @param topology the whole of it
  * @param marks the last that the directory has logged for each node, in order of node
  */

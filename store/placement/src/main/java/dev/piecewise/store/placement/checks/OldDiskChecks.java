@@ -4,7 +4,6 @@ import static dev.piecewise.store.placement.checks.PlacementChecks.FAULTS;
 import static dev.piecewise.store.placement.checks.PlacementChecks.STORM;
 import static dev.piecewise.store.placement.checks.PolicyChecks.TRUSTING;
 
-import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
@@ -13,6 +12,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
 import dev.piecewise.store.contracts.placement.model.WitnessModel;

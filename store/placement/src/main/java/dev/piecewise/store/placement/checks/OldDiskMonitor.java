@@ -157,7 +157,7 @@ public final class OldDiskMonitor implements Monitor {
     node.epoch = Topology.NONE.epoch();
     node.hasGoneBack |= crash == Crash.OLDER_DISK;
     node.isErased |= crash == Crash.EMPTY_DISK;
- node.forgiven = crash == Crash.EMPTY_DISK ? Long.MAX_VALUE : node.forgiven;
+    node.forgiven = crash == Crash.EMPTY_DISK ? Long.MAX_VALUE : node.forgiven;
     node.hasHeardTheDirectory = false;
     node.isWarned = false;
     node.isOnRecord = false;

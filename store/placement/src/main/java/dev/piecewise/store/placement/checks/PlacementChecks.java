@@ -67,8 +67,7 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(
-            protocol(), PolicyChecks.all(), RemovalChecks.all(), OldDiskChecks.all())
+    return Stream.of(protocol(), PolicyChecks.all(), RemovalChecks.all(), OldDiskChecks.all())
         .flatMap(List::stream)
         .toList();
   }

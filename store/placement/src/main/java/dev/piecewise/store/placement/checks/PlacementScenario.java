@@ -1,6 +1,5 @@
 package dev.piecewise.store.placement.checks;
 
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Interface;
@@ -11,6 +10,7 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
@@ -75,7 +75,9 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
                         id, ShardMap.FOUNDING, addressesOf(id), ClusterMember.Role.HOLDER))
             .toList();
     return new PlacementScenario(
-        Topology.founding(members, directory, ShardMap.even(shards)).withFoundingWitness(WITNESS), shards.getFirst().size(), 0);
+        Topology.founding(members, directory, ShardMap.even(shards)).withFoundingWitness(WITNESS),
+        shards.getFirst().size(),
+        0);
   }
 
   PlacementScenario growingTo(int wantedReplicas) {
@@ -129,12 +131,14 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
                 self -> new NodeAgent(setting(self.node(), readers.apply(self.node())), settings),
                 Placement.DESK,
                 DirectoryProtocol.HOST,
-                ReplicaLifecycle.LANDLORD, Witness.CLIENT)
+                ReplicaLifecycle.LANDLORD,
+                Witness.CLIENT)
             .bind(
                 _ -> new PlacementDirectory(founding, settings),
                 DirectoryProtocol.DIRECTORY,
                 Resharding.DIRECTOR,
-                Table.CLIENT, Witness.WRITER);
+                Table.CLIENT,
+                Witness.WRITER);
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()
@@ -179,7 +183,10 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
       Set<Integer> unavailable) {
     Piece all = placement(patience).and(witness()).and(anyTenant());
     if (!directory.isEmpty()) {
-      all = all.and(TablePieces.model(ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), directory, TableContents.EMPTY));
+      all =
+          all.and(
+              TablePieces.model(
+                  ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), directory, TableContents.EMPTY));
     }
     int founders = founding.shards().size();
     ShardMap anywhere = ShardMap.even(Collections.nCopies(founders, nodes()));

@@ -162,7 +162,9 @@ final class NodeWiring {
                       case Shard.VotedWithPosition(var voted, _) -> voted.vote().resultBytes();
                       default -> 0;
                     }),
-        bind(NodeAgent.INTERFACES, _ -> new NodeAgent(hostSetting(place.getAsLong(), tables.get()), placement))
+        bind(
+                NodeAgent.INTERFACES,
+                _ -> new NodeAgent(hostSetting(place.getAsLong(), tables.get()), placement))
             .storing(StorageKind.SHARED_LOG),
         bind(List.of(Witness.STORE), _ -> witnessStore.get()),
         bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
@@ -186,7 +188,8 @@ final class NodeWiring {
 
   private NodeAgent.Setting hostSetting(long place, List<Integer> tables) {
     return new NodeAgent.Setting(
-        config.chartOf(config.nodes().size()).withFoundingWitness(witness), place,
+        config.chartOf(config.nodes().size()).withFoundingWitness(witness),
+        place,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
         watchers(),

@@ -21,7 +21,6 @@ import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.table.TableReplica;
-
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -243,8 +242,6 @@ record RecoveryAdmin(Node node, Topology founding) {
         ? slotsOf(topology.group(birth.parent()).orElseThrow(), topology).from(birth.at())
         : replicaGroup.share().map(ReplicaGroup.OwnedSlots::slots).orElse(null);
   }
-
-  
 
   private static List<Integer> nodesWith(ClusterMember.Role role, Topology topology) {
     return topology.members().stream()

@@ -1,11 +1,11 @@
 package dev.piecewise.store.contracts.placement.model;
 
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.Witness;
 import java.util.List;
 import java.util.function.Supplier;
 
