@@ -55,6 +55,7 @@ public final class StorePlan implements Suite {
             FaultFreeChecks.checks(),
             IntegrationChecks.controls(),
             ReshardingChecks.checks(),
+            List.of(OldMajorityCheck.check()),
             FormerReplicaChecks.all())
         .flatMap(List::stream)
         .toList();

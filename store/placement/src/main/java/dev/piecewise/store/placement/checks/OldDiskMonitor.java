@@ -76,21 +76,30 @@ public final class OldDiskMonitor implements Monitor {
   }
 
   /** Whether a node's disk lacks a mark of which its replica must be warned. */
-  public static boolean isBehind(int id, View view) {
-    Node node = view.only(OldDiskMonitor.class).nodes.getOrDefault(id, new Node());
+  private static boolean isBehind(int id, View view) {
+    Node node = view.only(OldDiskMonitor.class).nodes.get(id);
+    // The directory learns of a start in the witness only with its next record.
+    Stream<DiskMark> starts = node.hasHeardTheDirectory ? Stream.of() : node.startsBefore.stream();
+    return lacksAny(
+        Stream.concat(node.recordedBefore.stream(), starts).filter(mark -> mark.serial() > node.forgiven), id, view);
+  }
+
+  /** Whether a node has restarted on a disk that is behind the witness's record. */
+  public static boolean lacksARecordedMark(int id, View view) {
+    Node node = view.only(OldDiskMonitor.class).nodes.get(id);
+    return node != null && lacksAny(node.recordedBefore.stream(), id, view);
+  }
+
+  private static boolean lacksAny(Stream<DiskMark> marks, int node, View view) {
     List<DiskMark> reached =
-        view.durableDisk(DirectoryProtocol.HOST.at(id)).values().stream()
+        view.durableDisk(DirectoryProtocol.HOST.at(node)).values().stream()
             .filter(MarkHistory.class::isInstance)
             .flatMap(history -> ((MarkHistory) history).starts().stream())
             .toList();
-    // The directory learns of a start in the witness only with its next record.
-    Stream<DiskMark> starts = node.hasHeardTheDirectory ? Stream.of() : node.startsBefore.stream();
-    return Stream.concat(node.recordedBefore.stream(), starts)
-        .filter(mark -> mark.serial() > node.forgiven)
-        .anyMatch(
-            mark ->
-                reached.stream()
-                    .noneMatch(own -> own.start() == mark.start() && own.count() >= mark.count()));
+    return marks.anyMatch(
+        mark ->
+            reached.stream()
+                .noneMatch(own -> own.start() == mark.start() && own.count() >= mark.count()));
   }
 
   /** Neither a power cut nor an erased disk makes a node take its disk for an old one. */

@@ -1,0 +1,82 @@
+package dev.piecewise.store.proof;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.WitnessModel;
+import dev.piecewise.store.placement.checks.OldDiskMonitor;
+import dev.piecewise.store.placement.checks.PlacementScenario;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The whole store on three nodes, of which any go back to older disks at the same moment. The
+ * witness does not. Once two of those disks lack a mark that it has, no replica on them counts.
+ */
+final class OldMajorityCheck {
+  private static final List<Integer> NODES = StoreScenario.NODES;
+  private static final PlacementScenario SITES = PlacementScenario.of(3, NODES, List.of(NODES));
+  private static final Bounds BOUNDS = Bounds.standard().duplicates(20).inFlight(120);
+
+  private OldMajorityCheck() {}
+
+  private static final class Outage implements Monitor {
+    private final TreeSet<Integer> crashed = new TreeSet<>();
+    private boolean isOver;
+
+    @Override
+    public void observe(Event event) {
+      if (event instanceof Event.Crashed(int node, _)) {
+        crashed.add(node);
+      } else if (event instanceof Event.Created(var machine)) {
+        isOver |= crashed.contains(machine.node());
+      }
+    }
+  }
+
+  static Check check() {
+    Search marking = Search.deep(BOUNDS, 200, 2_000);
+    Search restoring =
+        Search.deep(BOUNDS.crashes(3).damagedDisks(3), 20_000, 6)
+            .from("the witness has every node's mark", OldMajorityCheck::hasMarks, marking, 3);
+    return Check.named("store.old-majority")
+        .of(
+            ReshardingChecks.store(SITES, PlacementScenario.CALM)
+                .watchedBy("old disks", () -> new OldDiskMonitor(0)))
+        .within(PlacementPieces.anyOperator(NODES, List.of(), 0).watchedBy("outage", Outage::new))
+        .faults(Faults.lossy().crashing(Crash.OLDER_DISK))
+        .damageOnlyWhen("no node has come back", view -> !view.only(Outage.class).isOver)
+        .invariant(
+            "with most disks behind their marks, no replica on them counts",
+            view -> old(view).size() < 2 || !isAnyTrusted(view))
+        .reachesMark("too many logs lost")
+        .search(
+            Search.deep(BOUNDS, 120, 1_500)
+                .from("most disks are behind", view -> old(view).size() >= 2, restoring, 8));
+  }
+
+  private static boolean hasMarks(View view) {
+    return view.only(WitnessModel.class)
+        .latestAt(SITES.founding().witness())
+        .filter(record -> record.marks().size() == NODES.size())
+        .isPresent();
+  }
+
+  private static List<Integer> old(View view) {
+    return NODES.stream().filter(node -> OldDiskMonitor.lacksARecordedMark(node, view)).toList();
+  }
+
+  private static boolean isAnyTrusted(View view) {
+    return Stream.of(0, ReplicaGroup.DIRECTORY)
+        .flatMap(id -> StoreScenario.started(view, ReplicaGroup.nameOf(id), old(view)).stream())
+        .anyMatch(replica -> replica.status().trusted());
+  }
+}
