@@ -329,6 +329,9 @@ public record ClusterSnapshot(
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
+      if (diagnosis.needsOperator(members.size()) && !conditions.containsValue(ReplicaCondition.DOWN)) {
+        diagnosis = diagnosis.afterStarting(config.ids().stream().filter(this::isSilent).toList());
+      }
       boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
       List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
       return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(guests));

@@ -101,6 +101,14 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
             .formatted(name(silent), one ? "it is" : "they are", joined(silent, ",")));
   }
 
+  /** The group may have moved to any silent node since its members' disks were written. */
+  Diagnosis afterStarting(List<Integer> silent) {
+    return silent.isEmpty()
+        ? this
+        : new Diagnosis(
+            causes, reason, "Start %s, to which it may have moved. If that does not help: %s".formatted(name(silent), cure));
+  }
+
   /** Whether most of so many members are on disks that time alone will not make count. */
   boolean needsOperator(int members) {
     return 2 * among(causes, OLD_DISK, WAITING).size() > members;

@@ -29,6 +29,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration ELECTION_LIMIT = Duration.ofSeconds(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -226,7 +227,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   private void awaitServing() throws InterruptedException {
     Instant deadline = Instant.now().plus(START_LIMIT);
-    while (await(CATCH_UP_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+    while (await(ELECTION_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
       Status status = status();
       for (Status.Shard shard : status.shards()) {
         if (shard.state() == Health.UNAVAILABLE

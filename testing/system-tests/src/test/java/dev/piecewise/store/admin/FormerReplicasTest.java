@@ -50,6 +50,7 @@ class FormerReplicasTest {
       assertNeverAnswers(cluster.connect(0), "k");
       assertThat(cluster.status().nodes().subList(0, 3))
           .allMatch(node -> node.state() == Life.RECOVERING);
+      assertThat(Scenes.nodesThat(Status.Node::oldDisk, cluster.status())).isEqualTo(FORMER);
       assertThat(cluster.status().shards().getFirst().diagnosis().cure())
           .startsWith("Start nodes 3, 4 and 5");
       assertThat(cluster.marks("elected", 0, 1, 2)).isZero();
