@@ -34,7 +34,10 @@ record Discovery(Path root, Sandbox sandbox, Path scratch) {
           new Case.Script(
               "sources/" + script, List.of(root.resolve("testing/runner/" + script).toString())));
     }
-    cases.addAll(knownIssues());
+    // They use fixed ports and packet filters, and leave processes behind.
+    if (sandbox.isolates()) {
+      cases.addAll(knownIssues());
+    }
     return cases;
   }
 

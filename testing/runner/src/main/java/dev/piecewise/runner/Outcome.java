@@ -6,6 +6,8 @@ record Outcome(String name, Verdict verdict, String detail) {
     PASSED,
     FAILED,
     SKIPPED,
+    /** Something else took its cores, so a pass may have shown nothing. */
+    STARVED,
     /** The last three are those of a known issue. None fails a run, since some depend on a race. */
     FAILS_AS_EXPECTED,
     PASSED_UNEXPECTEDLY,

@@ -95,11 +95,11 @@ final class Report {
             .forEach(outcome -> say(verdict + " " + outcome.name()));
       }
     }
-    long skipped = count(Verdict.SKIPPED);
-    if (skipped > 0) {
-      say(skipped + " skipped" + (skipsFail ? ", which counts as failing in CI." : "."));
+    long unproven = count(Verdict.SKIPPED) + count(Verdict.STARVED);
+    if (unproven > 0) {
+      say(unproven + " skipped or starved, which counts as failing only with CI=true.");
     }
-    long failed = count(Verdict.FAILED) + (skipsFail ? skipped : 0);
+    long failed = count(Verdict.FAILED) + (skipsFail ? unproven : 0);
     say("The tests took " + clock().strip() + ". Logs and times are in " + folder + ".");
     say(count(Verdict.PASSED) + " passed, " + failed + " failed");
     return failed == 0;

@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** Works through the queue. No job is ever tried again. */
 final class Run {
   private static final long POLL_MILLIS = 100;
-  private static final int POLLS_FOR_A_WATCH = 10;
+  private static final int POLLS_FOR_A_WATCH = 15;
 
   private final Path root;
   private final RunFolders folders;

@@ -112,6 +112,10 @@ public final class Runner implements Callable<Integer> {
     var folders = new RunFolders(RunFolders.createLogs(root), RunFolders.createScratch());
     var report = new Report(out, folders.logs(), "true".equals(System.getenv("CI")));
     report.say(plan(chosen, jobs, machine));
+    Omissions.on(sandbox, root.resolve("testing/runner/programs.txt")).forEach(report::say);
+    if (names.isEmpty()) {
+      report.say("Not selected: %d tests.%s".formatted(all.size() - chosen.size(), quick ? "" : " For a short run, give --quick."));
+    }
     report.say("Logs: " + folders.logs());
     new Run(root, folders, sandbox, report).all(machine, jobs);
     if (RunFolders.isEmpty(folders.scratch())) {

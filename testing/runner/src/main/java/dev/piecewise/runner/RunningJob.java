@@ -36,6 +36,8 @@ final class RunningJob {
   private final Ledger ledger;
   private final long began = System.nanoTime();
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
+  private final StarvationDetector starvation;
+  private boolean starved;
   private int eventBytesRead;
   private long mebibytes;
   private long peakMebibytes;
@@ -48,6 +50,7 @@ final class RunningJob {
     this.places = places;
     Files.createDirectories(places.temporary());
     Files.createFile(places.events());
+    starvation = new StarvationDetector(slot.allowed().size());
     boolean isJunit = first() instanceof Case.Test;
     ledger = new Ledger(isJunit ? slot.job().cases() : List.of(), splitMethods);
     process = builder(sandbox).redirectOutput(places.log().toFile()).start();
@@ -123,7 +126,11 @@ final class RunningJob {
   /** Notes what its processes use, and stops it if it seems to hang. */
   void watch() {
     long kibibytes = 0;
-    for (ProcessHandle child : process.descendants().toList()) {
+    List<ProcessHandle> descendants = process.descendants().toList();
+    if (first() instanceof Case.Test && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores() && !slot.job().needs().batch()) {
+      starved |= starvation.isStarved(seconds(), StarvationDetector.threadsOf(descendants));
+    }
+    for (ProcessHandle child : descendants) {
       child.info().totalCpuDuration().ifPresent(cpu -> cpuByPid.put(child.pid(), cpu));
       try {
         kibibytes += Machine.kibibytes(Path.of("/proc/" + child.pid() + "/status"), "RssAnon");
@@ -183,6 +190,9 @@ final class RunningJob {
         outcomes.addAll(missing);
         if (code != 0 && missing.isEmpty()) {
           outcomes.add(new Outcome(name, Verdict.FAILED, ending));
+        }
+        if (starved) {
+          outcomes.add(new Outcome(name, Verdict.STARVED, "Other programs kept it from its cores."));
         }
         yield outcomes;
       }
