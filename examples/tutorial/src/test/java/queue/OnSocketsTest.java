@@ -21,11 +21,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class OnSocketsTest {
-  static final ClusterSecret SECRET = ClusterSecret.draw(); // Nodes talk only to those that have the same.
+  static final ClusterSecret SECRET =
+      ClusterSecret.draw(); // Nodes talk only to those that have the same.
   static final Codec CODEC = Codec.of(List.of(DISPENSER, CUSTOMER), List.of());
   static final List<MachineBinding> BINDINGS =
       List.of(
-          MachineBinding.of(_ -> new Dispenser(), DISPENSER), MachineBinding.of(_ -> new Customer(), CUSTOMER));
+          MachineBinding.of(_ -> new Dispenser(), DISPENSER),
+          MachineBinding.of(_ -> new Customer(), CUSTOMER));
 
   @Test
   @Timeout(120)
