@@ -22,8 +22,8 @@ final class Forecast {
     var left = new IdentityHashMap<Slot, Double>();
     double now = 0;
     while (!scheduler.isDone()) {
-      for (var slot = scheduler.next(); slot.isPresent(); slot = scheduler.next()) {
-        left.put(slot.get(), slot.get().job().seconds() + JVM_START_SECONDS);
+      for (Slot slot : scheduler.startSome(machine.mebibytes())) {
+        left.put(slot, slot.job().seconds() + JVM_START_SECONDS);
       }
       if (left.isEmpty()) {
         throw new IllegalStateException("jobs wait while nothing runs");

@@ -19,11 +19,14 @@ record Machine(List<Integer> cores, long mebibytes, boolean isolates) {
   static Machine here(boolean isolates) throws IOException {
     long limit =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long free = kibibytes(Path.of("/proc/meminfo"), "MemAvailable") >> 10;
     List<Integer> cores = parseCores(field(Path.of("/proc/self/status"), "Cpus_allowed_list"));
     // A container's quota of CPU time can be less than its affinity.
     int usable = Math.min(cores.size(), Runtime.getRuntime().availableProcessors());
-    return new Machine(cores.subList(0, usable), Math.min(limit, free) * 9 / 10, isolates);
+    return new Machine(cores.subList(0, usable), Math.min(limit, freeMebibytes()) * 9 / 10, isolates);
+  }
+
+  static long freeMebibytes() throws IOException {
+    return kibibytes(Path.of("/proc/meminfo"), "MemAvailable") >> 10;
   }
 
   /** Reads a list such as {@code 0-3,8}. */

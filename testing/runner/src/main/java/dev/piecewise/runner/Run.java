@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -40,11 +39,11 @@ final class Run {
     var scheduler = new Scheduler(machine, jobs);
     Set<String> splitMethods = splitMethods(jobs);
     for (long poll = 0; !scheduler.isDone(); poll++) {
-      for (Optional<Slot> slot = scheduler.next(); slot.isPresent(); slot = scheduler.next()) {
+      for (Slot slot : scheduler.startSome(Machine.freeMebibytes())) {
         started++;
-        Path log = folders.log(started, slot.get().job());
+        Path log = folders.log(started, slot.job());
         var places = new RunningJob.Places(root, log, folders.scratch().resolve("" + started));
-        running.add(new RunningJob(slot.get(), places, sandbox, splitMethods));
+        running.add(new RunningJob(slot, places, sandbox, splitMethods));
       }
       Thread.sleep(POLL_MILLIS);
       for (RunningJob job : running) {

@@ -21,6 +21,9 @@ final class Scheduler {
   /** Less than its four threads, since not every batch job keeps them busy. */
   private static final double CORES_FOR_A_BATCH_JOB = 2.6;
 
+  /** A job that is no longer is worth waiting for. */
+  private static final double SOON_SECONDS = 90;
+
   /**
    * A job's place on the machine.
    *
@@ -47,14 +50,41 @@ final class Scheduler {
     return batch.isEmpty() && others.isEmpty() && running.isEmpty();
   }
 
-  /** A job that is to start now, if any. */
-  Optional<Slot> next() {
-    if (!batch.isEmpty() && runningCount(true) < batchJobsAllowed()) {
-      // It waits for room, lest the others take each core that comes free.
-      return start(batch);
+  /**
+   * Starts all the jobs that are to start now.
+   *
+   * @param freeMebibytes what the system has free, since other programs may have grown
+   */
+  List<Slot> startSome(long freeMebibytes) {
+    var started = new ArrayList<Slot>();
+    long left = freeMebibytes;
+    for (Optional<Slot> slot = next(left); slot.isPresent(); slot = next(left)) {
+      started.add(slot.get());
+      left -= slot.get().job().cost().mebibytes();
     }
-    boolean portsAreFree = machine.isolates() || runningCount(false) == 0;
-    return !others.isEmpty() && portsAreFree ? start(others) : Optional.empty();
+    return started;
+  }
+
+  private Optional<Slot> next(long freeMebibytes) {
+    boolean batchIsDue = !batch.isEmpty() && runningCount(true) < batchJobsAllowed();
+    // A batch job that is due waits for room, lest the others take each core that comes free.
+    Optional<Job> job = batchIsDue ? Optional.of(batch.element()) : nextOther();
+    return job.filter(it -> running.isEmpty() || fits(it, freeMebibytes)).map(this::start);
+  }
+
+  /** The longest. If it must wait for a long job's cores, the longest that fits passes it. */
+  private Optional<Job> nextOther() {
+    if (others.isEmpty() || (!machine.isolates() && runningCount(false) > 0)) {
+      return Optional.empty();
+    }
+    int soonFree =
+        running.stream()
+            .filter(slot -> !slot.job().needs().batch() && slot.job().seconds() <= SOON_SECONDS)
+            .mapToInt(slot -> slot.reserved().size())
+            .sum();
+    return coresFor(others.element()) <= free.size() + soonFree
+        ? Optional.of(others.element())
+        : others.stream().filter(job -> coresFor(job) <= free.size()).findFirst();
   }
 
   void ended(Slot slot) {
@@ -81,20 +111,23 @@ final class Scheduler {
     return (int) running.stream().filter(slot -> slot.job().needs().batch() == ofBatch).count();
   }
 
-  private Optional<Slot> start(Deque<Job> queue) {
-    Job job = queue.element();
+  private int coresFor(Job job) {
+    return job.needs().batch() ? 1 : Math.min(job.needs().cores(), machine.cores().size());
+  }
+
+  private boolean fits(Job job, long freeMebibytes) {
+    long promised = running.stream().mapToLong(slot -> slot.job().cost().mebibytes()).sum();
+    return coresFor(job) <= free.size()
+        && job.cost().mebibytes() <= Math.min(freeMebibytes, machine.mebibytes() - promised);
+  }
+
+  private Slot start(Job job) {
     boolean isBatch = job.needs().batch();
-    int cores = isBatch ? 1 : Math.min(job.needs().cores(), machine.cores().size());
-    long taken = running.stream().mapToLong(slot -> slot.job().cost().mebibytes()).sum();
-    boolean fits = cores <= free.size() && taken + job.cost().mebibytes() <= machine.mebibytes();
-    if (!fits && !running.isEmpty()) {
-      return Optional.empty();
-    }
-    queue.remove();
-    List<Integer> reserved = free.stream().limit(cores).toList();
+    (isBatch ? batch : others).remove(job);
+    List<Integer> reserved = free.stream().limit(coresFor(job)).toList();
     reserved.forEach(free::remove);
     boolean yields = isBatch && (!others.isEmpty() || runningCount(false) > 0);
     running.add(new Slot(job, reserved, isBatch ? machine.cores() : reserved, yields));
-    return Optional.of(running.getLast());
+    return running.getLast();
   }
 }

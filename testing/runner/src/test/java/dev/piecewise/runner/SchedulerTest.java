@@ -79,12 +79,29 @@ class SchedulerTest {
 
   @Test
   void theLongestJobStartsAtOnce() throws IOException {
-    var scheduler = new Scheduler(machine(32, 112, true), jobs());
-    var first = new ArrayList<Job>();
-    for (var slot = scheduler.next(); slot.isPresent(); slot = scheduler.next()) {
-      first.add(slot.get().job());
-    }
+    List<Slot> first = new Scheduler(machine(32, 112, true), jobs()).startSome(Long.MAX_VALUE);
     double longest = jobs().stream().mapToDouble(Job::seconds).max().orElseThrow();
-    assertThat(first).anyMatch(job -> job.seconds() == longest);
+    assertThat(first).anyMatch(slot -> slot.job().seconds() == longest);
+  }
+
+  private static Job job(int cores, double seconds) {
+    return new Job(List.of(), new Needs(cores, cores, false, false, false), new Cost(seconds, 1, 1000));
+  }
+
+  @Test
+  void aJobThatWaitsForALongOneIsPassedButNotOneThatWaitsForAShortOne() {
+    Machine machine = machine(7, 100, true);
+    assertThat(new Scheduler(machine, List.of(job(4, 700), job(4, 60), job(3, 9))).startSome(9_000))
+        .map(Slot::job)
+        .containsExactly(job(4, 700), job(3, 9));
+    assertThat(new Scheduler(machine, List.of(job(4, 70), job(4, 60), job(3, 9))).startSome(9_000))
+        .map(Slot::job)
+        .containsExactly(job(4, 70));
+  }
+
+  @Test
+  void memoryThatOtherProgramsHaveTakenIsNotPromised() {
+    var scheduler = new Scheduler(machine(32, 100, true), List.of(job(2, 3), job(2, 2), job(2, 1)));
+    assertThat(scheduler.startSome(2_500)).hasSize(2);
   }
 }
