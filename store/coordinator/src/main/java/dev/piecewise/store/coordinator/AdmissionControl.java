@@ -46,10 +46,12 @@ final class AdmissionControl {
    */
   private static final int UNANSWERED_PER_PERMIT = 16;
 
+  private static final long UNTIMED = Long.MIN_VALUE;
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
   private final CoordinatorSettings coordinatorSettings;
   private final CoordinatorSettings.Admission limits;
+  private final long longestPauseMillis;
   private final RoutingTable routingTable;
   private final LatencyTarget target;
   private final ShedClients shed;
@@ -70,6 +72,9 @@ final class AdmissionControl {
   private int admittedWeight;
   private int waitingWeight;
 
+  /** When this last ran, in elapsed time, since a request with a deadline joined the queues. */
+  private long queuesSeenMillis = UNTIMED;
+
   /** Of all open requests: those that wait, those that run, and those that stand aside. */
   private long openBytes;
 
@@ -80,6 +85,9 @@ final class AdmissionControl {
     this.routingTable = routingTable;
     this.coordinatorSettings = coordinatorSettings;
     limits = coordinatorSettings.admission();
+    longestPauseMillis =
+        coordinatorSettings.millisOf(
+            coordinatorSettings.patienceTicks() + coordinatorSettings.withdrawTicks());
     target = new LatencyTarget(limits.slackMillis());
     shed = new ShedClients(limits.shedding().calmTicks());
     cluster = newFirstQueue(coordinatorSettings);
@@ -128,8 +136,13 @@ final class AdmissionControl {
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
-    var open = new OpenRequest(request);
+    var open = new OpenRequest(request, coordinatorSettings);
+    open.deadline.startCounting(context);
     openBytes += open.memoryBytes;
+    if (open.deadline.hasPassed(context)) {
+      refuse(open, "refused: past its deadline", context);
+      return null;
+    }
     if (!context.tryToReserve(Coordinator.REQUEST_MEMORY, open.memoryBytes)) {
       refuse(open, "refused: no memory", context);
       return null;
@@ -144,6 +157,7 @@ final class AdmissionControl {
 
   /** A request that has waited and may begin now, or null. */
   OpenRequest next(Context context) {
+    refuseAllAfterAPause(context);
     for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
       AdmissionQueue shard = queueOf(toRecheck.getFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {
@@ -162,8 +176,24 @@ final class AdmissionControl {
   void refuseWaiting(Ref<?> departed, Context context) {
     if (waitingByClient.containsKey(departed)) {
       Consumer<OpenRequest> refuse = refusing("refused: client has gone", context);
-      Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf))
-          .forEach(queue -> queue.removeAllOf(departed, refuse));
+      queues().forEach(queue -> queue.removeAllOf(departed, refuse));
+    }
+  }
+
+  private Stream<AdmissionQueue> queues() {
+    return Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf));
+  }
+
+  /** Also those that wait behind their clients' earlier requests, and whose deadlines are far. */
+  private void refuseAllAfterAPause(Context context) {
+    if (waitingWeight == 0) {
+      queuesSeenMillis = UNTIMED;
+    } else if (queuesSeenMillis != UNTIMED) {
+      long nowMillis = context.elapsedMillis();
+      if (nowMillis - queuesSeenMillis > longestPauseMillis) {
+        queues().forEach(queue -> queue.removeAll(refusing("refused: after a pause", context)));
+      }
+      queuesSeenMillis = nowMillis;
     }
   }
 
@@ -356,6 +386,9 @@ final class AdmissionControl {
       return;
     }
     context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
+    if (queuesSeenMillis == UNTIMED && open.deadline.isSet()) {
+      queuesSeenMillis = context.elapsedMillis();
+    }
     waitingWeight += open.weight;
     waitingByClient.merge(open.request.client(), 1, Integer::sum);
     queue.add(open);
@@ -406,8 +439,8 @@ final class AdmissionControl {
         waitingByClient,
         clientsResend(),
         shed,
-        context::elapsedMillis,
-        refusing(why, context));
+        refusing(why, context),
+        context);
   }
 
   /** For the requests that a queue hands over. */

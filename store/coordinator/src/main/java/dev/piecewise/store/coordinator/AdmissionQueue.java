@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import dev.piecewise.machine.Context;
 
 import dev.piecewise.machine.Ref;
 import java.util.ArrayDeque;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -38,7 +38,7 @@ final class AdmissionQueue {
 
   private final CoordinatorSettings.Shedding shedding;
   private final int patienceTicks;
-  private final long patienceMillis;
+  private final long leastRunMillis;
 
   /** The next flow to be served is first, and so is the oldest request of each. */
   private final SequencedMap<Flow, Deque<OpenRequest>> byFlow = new LinkedHashMap<>();
@@ -64,7 +64,7 @@ final class AdmissionQueue {
     this.limit = limit;
     shedding = coordinatorSettings.admission().shedding();
     patienceTicks = coordinatorSettings.patienceTicks();
-    patienceMillis = patienceTicks * coordinatorSettings.tick().toMillis();
+    leastRunMillis = coordinatorSettings.millisOf(coordinatorSettings.resendTicks());
   }
 
   boolean isForAShard() {
@@ -85,7 +85,7 @@ final class AdmissionQueue {
     var flow = new Flow(open.request.client(), open.request.patient());
     Deque<OpenRequest> waiting = byFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>(4));
     if (!waiting.isEmpty()) {
-      open.firstSinceMillis = OpenRequest.NOT_FIRST;
+      open.deadline.stopCounting();
     }
     waiting.add(open);
   }
@@ -110,6 +110,10 @@ final class AdmissionQueue {
     byFlow.values().removeIf(Deque::isEmpty);
   }
 
+  void removeAll(Consumer<OpenRequest> refuse) {
+    removeFirstIf(_ -> true, refuse);
+  }
+
   /** Hands over all the requests of a client. */
   void removeAllOf(Ref<?> client, Consumer<OpenRequest> refuse) {
     for (boolean patient : List.of(false, true)) {
@@ -131,15 +135,15 @@ final class AdmissionQueue {
       Map<Ref<?>, Integer> clients,
       boolean clientsResend,
       ShedClients shed,
-      LongSupplier elapsedMillis,
-      Consumer<OpenRequest> refuse) {
+      Consumer<OpenRequest> refuse,
+      Context context) {
     if (isEmpty()) {
       return;
     }
     if (servedAtTick == ticks++) {
       shedIfOverloaded(length, clients, clientsResend, shed);
     }
-    // A queue that moves is worth waiting in, however long it is.
+    // While a queue moves, only the first request of each client can run out of time.
     boolean stuck = ticks - servedAtTick >= patienceTicks;
     byFlow.forEach(
         (flow, waiting) -> {
@@ -152,27 +156,14 @@ final class AdmissionQueue {
           if (sheds && waiting.size() < before) {
             shed.add(flow.client());
           }
-          if (!waiting.isEmpty() && isWideReadWithoutATurn(waiting.getFirst(), elapsedMillis)) {
-            refuse.accept(waiting.removeFirst());
-          }
         });
-    byFlow.values().removeIf(Deque::isEmpty);
+    removeFirstIf(open -> isOutOfTime(open, context), refuse);
   }
 
-  /**
-   * A client that has closed is found out only by a reply. If each of a crowd had its wide read run
-   * for that, the work would go on long after they had gone. The wait is by the clock, since such
-   * work makes the ticks late.
-   */
-  private boolean isWideReadWithoutATurn(OpenRequest first, LongSupplier elapsedMillis) {
-    if (!first.isWideRead) {
-      return false;
-    }
-    long nowMillis = elapsedMillis.getAsLong();
-    if (first.firstSinceMillis == OpenRequest.NOT_FIRST) {
-      first.firstSinceMillis = nowMillis;
-    }
-    return nowMillis - first.firstSinceMillis >= patienceMillis;
+  /** One that began with no time left would only take the place of one that has some. */
+  private boolean isOutOfTime(OpenRequest first, Context context) {
+    first.deadline.startCounting(context);
+    return first.deadline.hasPassedBy(-leastRunMillis, context);
   }
 
   /**

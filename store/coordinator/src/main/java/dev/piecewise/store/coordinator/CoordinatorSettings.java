@@ -83,7 +83,10 @@ public record CoordinatorSettings(
     public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0, 0);
   }
 
-  /** Patient enough that a client does not notice a change of leader. */
+  /**
+   * Patient enough that a client does not notice a change of leader. It answers within 2 s, since
+   * stock clients send a write again after 3 s.
+   */
   public static CoordinatorSettings production() {
     return new CoordinatorSettings(
         Duration.ofMillis(10),
@@ -91,11 +94,15 @@ public record CoordinatorSettings(
         4,
         3,
         10,
-        200,
-        400,
-        100,
+        150,
+        150,
+        45,
         1000,
         Duration.ofHours(1));
+  }
+
+  long millisOf(int ticks) {
+    return ticks * tick.toMillis();
   }
 
   public CoordinatorSettings withRetention(Duration time) {

@@ -85,16 +85,6 @@ final class IdempotentTransaction implements CommandHandler {
   }
 
   @Override
-  public boolean mayGoStale() {
-    return transaction.staleAtMillis() != RunOnce.NEVER_STALE;
-  }
-
-  @Override
-  public boolean isStale(Context context) {
-    return mayGoStale() && context.elapsedMillis() >= transaction.staleAtMillis();
-  }
-
-  @Override
   public boolean isWary() {
     return wary;
   }

@@ -14,11 +14,6 @@ final class OpenRequest {
   /** What a request, and each of its operations, takes beyond its keys and values. */
   private static final int OVERHEAD_BYTES = 128;
 
-  /** A read of so many keys costs far more than its refusal. */
-  private static final int WIDE_READ_KEYS = 32;
-
-  static final long NOT_FIRST = Long.MIN_VALUE;
-
   final Store.Request request;
 
   /** The memory that it takes: one unit for a small request, and more for a wide or heavy one. */
@@ -30,15 +25,12 @@ final class OpenRequest {
   /** By the count of the queue in which it waits. */
   int queuedAtTick;
 
-  /** For a wide read: since when it has been the next of its client's requests in a queue. */
-  long firstSinceMillis = NOT_FIRST;
-
-  final boolean isWideRead;
+  final Deadline deadline;
 
   /** The queues whose limits it counts against. Null before it is admitted, and once released. */
   List<AdmissionQueue> permits;
 
-  OpenRequest(Store.Request request) {
+  OpenRequest(Store.Request request, CoordinatorSettings coordinatorSettings) {
     this.request = request;
     long bytes = 0;
     for (Op op : ops()) {
@@ -46,10 +38,7 @@ final class OpenRequest {
     }
     weight = 1 + ops().size() / OPS_IN_A_UNIT + (int) (bytes / BYTES_IN_A_UNIT);
     memoryBytes = bytes + (1L + ops().size()) * OVERHEAD_BYTES;
-    isWideRead =
-        request.command() instanceof Command.Run(List<Op> ops)
-            && ops.size() >= WIDE_READ_KEYS
-            && ops.stream().noneMatch(OpEvaluator::mayWrite);
+    deadline = new Deadline(request, coordinatorSettings);
   }
 
   boolean isReadOfOneKey() {

@@ -71,22 +71,18 @@ final class RequestScheduler {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
     }
+    open.deadline.startCounting(context);
     start(new RunningRequest(open, commandHandler, attemptIdGenerator.age(context)), context);
   }
 
   private void start(RunningRequest runningRequest, Context context) {
-    if (runningRequest.ticks >= coordinatorSettings.patienceTicks()
-        || isLateBatch(runningRequest)) {
+    if (isOverdueBy(0, runningRequest, context) || isLateBatch(runningRequest)) {
+      context.mark("refused: waited for too long");
       giveUp(runningRequest, false, context);
       return;
     }
     RoundRequest roundRequest = runningRequest.commandHandler.ask(context);
     AttemptId attemptId = attemptIdGenerator.next(context);
-    if (runningRequest.commandHandler.isStale(context)) {
-      context.mark("refused: waited for too long");
-      giveUp(runningRequest, false, context);
-      return;
-    }
     ShardRound shardRound =
         ShardRound.of(
             roundRequest,
@@ -130,8 +126,14 @@ final class RequestScheduler {
     runningRequest.shardRound = shardRound;
     runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
+    runningRequest.withdrawn = false;
     running.put(attemptId.number(), runningRequest);
     send(runningRequest, calls, context);
+  }
+
+  private boolean isOverdueBy(int ticks, RunningRequest runningRequest, Context context) {
+    return runningRequest.ticks >= coordinatorSettings.patienceTicks() + ticks
+        || runningRequest.open.deadline.hasPassedBy(coordinatorSettings.millisOf(ticks), context);
   }
 
   /** A batch that cannot begin soon gives way, while its commands still have time to run apart. */
@@ -221,7 +223,7 @@ final class RequestScheduler {
     } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal)) {
       switch (refusal) {
         case CONFLICT -> retry(runningRequest, context);
-        case BUSY -> giveUp(runningRequest, false, context);
+        case BUSY -> retryIfItQueued(runningRequest, context);
       }
     } else if (shardRound instanceof QuorumCheck) {
       context.mark("checked the quorums of a batch");
@@ -229,12 +231,29 @@ final class RequestScheduler {
       start(runningRequest, context);
     } else {
       runningRequest.ticks = runningRequest.commandHandler.isWary() ? runningRequest.ticks : 0;
+      if (runningRequest.open.isSweep()) {
+        // Its work grows with the cluster, so it could otherwise never end.
+        runningRequest.open.deadline.renew(context);
+      }
       runningRequest
           .commandHandler
           .learn(reply)
           .ifPresentOrElse(
               commandResult -> answer(runningRequest, commandResult, context),
               () -> start(runningRequest, context));
+    }
+  }
+
+  /**
+   * A shard that refuses only after a long wait has a queue for a hot key, in which the next
+   * attempt goes ahead by its age. One that refuses at once is overloaded.
+   */
+  private void retryIfItQueued(RunningRequest runningRequest, Context context) {
+    if (runningRequest.roundTicks > coordinatorSettings.resendTicks()) {
+      context.mark("retried for a hot key");
+      retry(runningRequest, context);
+    } else {
+      giveUp(runningRequest, false, context);
     }
   }
 
@@ -266,15 +285,15 @@ final class RequestScheduler {
       answerEarly(runningRequest, context);
     }
 
-    int overdueTicks = runningRequest.ticks - coordinatorSettings.patienceTicks();
     if (runningRequest.shardRound instanceof QuorumCheck && isLateBatch(runningRequest)) {
       context.mark("refused a batch for a silent shard");
       giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
-    } else if (overdueTicks
-        >= (runningRequest.shardRound.mayWrite() ? coordinatorSettings.withdrawTicks() : 0)) {
-      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
-    } else if (overdueTicks == 0) {
+    } else if (!runningRequest.withdrawn && isOverdueBy(0, runningRequest, context)) {
       withdraw(runningRequest, context);
+    } else if (runningRequest.withdrawn
+        && (!runningRequest.shardRound.mayWrite()
+            || isOverdueBy(coordinatorSettings.withdrawTicks(), runningRequest, context))) {
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
     } else if (runningRequest.roundTicks
         >= coordinatorSettings.quietTicks() + 2 * admission.delayTicks()) {
       // When every answer is slow, silence says less, and asking again would only add to the work.
@@ -326,7 +345,7 @@ final class RequestScheduler {
   /** What has waited for too long to begin must not reach a shard through a resend either. */
   private static List<ShardRound.Call> callsToRepeat(
       RunningRequest runningRequest, Context context) {
-    if (runningRequest.shardRound.mayWrite() && runningRequest.commandHandler.isStale(context)) {
+    if (runningRequest.shardRound.mayWrite() && runningRequest.open.deadline.hasPassed(context)) {
       runningRequest.shardRound.withdraw(context);
     }
     return runningRequest.shardRound.unanswered();
@@ -385,7 +404,12 @@ final class RequestScheduler {
   }
 
   private void withdraw(RunningRequest runningRequest, Context context) {
+    if (!runningRequest.shardRound.mayWrite()) {
+      giveUp(runningRequest, endRound(runningRequest, context).mayWrite(), context);
+      return;
+    }
     runningRequest.shardRound.withdraw(context);
+    runningRequest.withdrawn = true;
     runningRequest.roundTicks = 0;
     send(runningRequest, runningRequest.shardRound.unanswered(), context);
   }
@@ -401,7 +425,7 @@ final class RequestScheduler {
     List<RunningRequest> waiting = List.copyOf(parked);
     parked.clear();
     for (RunningRequest runningRequest : waiting) {
-      if (runningRequest.ticks >= coordinatorSettings.patienceTicks()
+      if (isOverdueBy(0, runningRequest, context)
           || isLateBatch(runningRequest)
           || hasWaited(runningRequest)) {
         runningRequest.awaitedSlot = RunningRequest.NO_SLOT;
@@ -438,16 +462,8 @@ final class RequestScheduler {
     }
   }
 
-  /** A claim that is not stale now may be by the time that it arrives, so the shard must judge. */
   private void send(RunningRequest runningRequest, ShardRound.Call call, Context context) {
-    LeaderLocator leaderLocator = routingTable.of(call.slot());
-    if (runningRequest.commandHandler.mayGoStale()
-        && call.request() instanceof Shard.Prepare prepare
-        && prepare.part().claim().isPresent()) {
-      leaderLocator.send(leaderLocator.date(prepare), context);
-    } else {
-      leaderLocator.send(call.request(), context);
-    }
+    routingTable.of(call.slot()).send(call.request(), context);
   }
 
   private void giveUp(RunningRequest runningRequest, boolean roundMayWrite, Context context) {

@@ -21,6 +21,9 @@ final class RunningRequest {
   /** Since the round began or was withdrawn. */
   int roundTicks;
 
+  /** Whether the round is withdrawn, and the shards have been told. */
+  boolean withdrawn;
+
   long askedAtMillis;
   int conflicts;
 

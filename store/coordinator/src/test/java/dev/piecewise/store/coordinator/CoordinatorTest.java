@@ -139,9 +139,9 @@ class CoordinatorTest {
   void nothingIsLockedElsewhereForAShardWithoutALeader() {
     rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
     rig.ask(TRANSFER);
-    rig.pass(1900);
+    rig.pass(1300);
     assertThat(rig.answers).isEmpty();
-    rig.pass(100);
+    rig.pass(200);
     rig.ask(TRANSFER);
     assertThat(rig.answers)
         .containsExactly(new CommandResult.TryAgain(), new CommandResult.TryAgain());
@@ -157,10 +157,10 @@ class CoordinatorTest {
     rig.ask(TRANSFER);
     rig.ask(TRANSFER);
     vote(0, new Vote.Declined(0, OpFailure.CONDITION));
-    rig.pass(4000);
+    rig.pass(1500);
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     vote(2, Vote.Refused.CONFLICT);
-    rig.pass(1000);
+    rig.pass(500);
     assertThat(rig.answers)
         .containsExactly(
             new CommandResult.TryAgain(),
@@ -412,11 +412,11 @@ class CoordinatorTest {
 
   @Test
   void aTransactionThatHasWaitedForTooLongBeginsNoAttempt() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(0));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 0);
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     assertThat(rig.sent).isEmpty();
 
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     refuseClaim();
     assertThat(rig.answers)
@@ -424,11 +424,10 @@ class CoordinatorTest {
     assertThat(rig.sent).hasSize(1);
   }
 
-  /** A resend names the shard's latest generation, so the shard would take it. */
   @ParameterizedTest
   @ValueSource(strings = {"a new leader", "a split", "silence"})
   void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     switch (occasion) {
       case "a new leader" -> {
@@ -446,31 +445,16 @@ class CoordinatorTest {
         }
       }
     }
-    assertThat(rig.sent(Shard.PrepareInGeneration.class)).hasSize(1);
-    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
     refuseClaim();
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
-  @Test
-  void aClaimNamesTheGenerationThatItsOwnShardLastToldOf() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(1_000));
-    rig.tell(new Shard.GenerationHint(0, 9));
-    rig.tell(new Shard.GenerationHint(0, 7));
-    rig.tell(new Shard.GenerationHint(1, 8));
-    refuseClaim();
-    Shard.Read lookup = rig.sent(Shard.Read.class).getLast();
-    rig.tell(new Shard.Voted(lookup.attempt(), lookup.part().slot(), new Vote.Yes(List.of())));
-    assertThat(rig.sent(Shard.PrepareInGeneration.class))
-        .map(Shard.PrepareInGeneration::generation)
-        .containsExactly(0L, 7L);
-  }
-
   /** As when a clock that was ahead is corrected just as its machine wakes. */
   @Test
   void aClockThatIsSetBackDoesNotMakeATransactionYounger() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     rig.stepClock(-5);
     refuseClaim();
@@ -486,7 +470,7 @@ class CoordinatorTest {
   }
 
   private void refuseClaim() {
-    Shard.Prepare prepare = rig.sent(Shard.PrepareInGeneration.class).getLast().prepare();
+    Shard.Prepare prepare = rig.sent(Shard.Prepare.class).getLast();
     rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
   }
 

@@ -168,7 +168,7 @@ final class Crowd {
           stream.resends
               ? new Command.RunOnce(ops.getFirst().key(), Command.RunOnce.NO_DEADLINE, ops)
               : new Command.Run(ops);
-      rig.tell(new Store.Request(client, tags, command, patient));
+      rig.tell(new Store.Request(client, tags, command, patient, Rig.FAR_OFF));
     }
   }
 

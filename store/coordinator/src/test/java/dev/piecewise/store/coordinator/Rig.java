@@ -22,6 +22,9 @@ final class Rig implements Context {
 
   static final CoordinatorSettings SETTINGS = CoordinatorSettings.production();
 
+  /** The deadline of a request far back in a pipeline. */
+  static final long FAR_OFF = 1L << 40;
+
   final Coordinator coordinator;
   final List<CommandResult> answers = new ArrayList<>();
   final List<Store.Reply> replies = new ArrayList<>();
@@ -42,7 +45,11 @@ final class Rig implements Context {
   }
 
   void ask(Command command) {
-    tell(new Store.Request(self(Store.CLIENT), 0, command));
+    ask(command, FAR_OFF);
+  }
+
+  void ask(Command command, long deadlineMillis) {
+    tell(new Store.Request(self(Store.CLIENT), 0, command, false, deadlineMillis));
   }
 
   void tell(Object message) {

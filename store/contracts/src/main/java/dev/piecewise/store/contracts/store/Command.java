@@ -24,24 +24,10 @@ public sealed interface Command {
    * {@code IdReused}, {@code Expired} or {@code TooFar}. The reason for a decline is not kept, and
    * is always given as {@code CONDITION}. A resend is a request with the same id and operations,
    * whatever its deadline.
-   *
-   * @param staleAtMillis by the coordinator's elapsed time, when the request has waited on its node
-   *     for so long that the outcome of a copy might be forgotten before it ran. No attempt begins
-   *     from then on
    */
-  record RunOnce(Bytes id, long untilMillis, List<Op> ops, long staleAtMillis) implements Command {
+  record RunOnce(Bytes id, long untilMillis, List<Op> ops) implements Command {
     /** The {@code untilMillis} of a transaction without a deadline. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
-
-    public static final long NEVER_STALE = Long.MAX_VALUE;
-
-    public RunOnce(Bytes id, long untilMillis, List<Op> ops) {
-      this(id, untilMillis, ops, NEVER_STALE);
-    }
-
-    public RunOnce staleAt(long millis) {
-      return new RunOnce(id, untilMillis, ops, millis);
-    }
   }
 
   /**

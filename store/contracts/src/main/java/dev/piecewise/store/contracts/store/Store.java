@@ -28,8 +28,20 @@ public final class Store {
    *
    * @param patient whether its wait is no sign of overload. That is for clients that ask no more
    *     until they are answered
+   * @param deadlineMillis by the node's elapsed time. From then on no attempt begins, and an open
+   *     one is withdrawn. The coordinator brings it forward to the end of its own patience
    */
-  public record Request(Ref<Reply> client, long tag, Command command, boolean patient) {
+  public record Request(Ref<Reply> client, long tag, Command command, boolean patient, long deadlineMillis) {
+    /** The coordinator counts its patience in ticks alone, and reads no clock for it. */
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    /** A deadline that has passed, whatever the clock says. The request is refused. */
+    public static final long EXPIRED = Long.MIN_VALUE;
+
+    public Request(Ref<Reply> client, long tag, Command command, boolean patient) {
+      this(client, tag, command, patient, NO_DEADLINE);
+    }
+
     public Request(Ref<Reply> client, long tag, Command command) {
       this(client, tag, command, false);
     }

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator.checks;
+import dev.piecewise.store.contracts.store.Store;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -137,11 +138,18 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 1000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.staleResend())
             .splitting()
-            .refinement("refines.stale-resend")
+            .refinement("refines.stale-resend", List.of(CoordinatorWorkload.DEADLINE_MILLIS))
             .clockReadings(0, 1000, 2000)
             .reachesMark(
                 COMMITTED, TRY_AGAIN, "refused: waited for too long", "withdrew an attempt")
             .search(Search.deep(LOOSE, 300, 200)),
+        CoordinatorScenario.large(CoordinatorWorkload.burst())
+            .with(CoordinatorPieces.QUEUEING)
+            .refinement("refines.deadlines", List.of(Store.Request.EXPIRED, 500L, 5000L))
+            .clockReadings(0, 0, 0, 0, 1000)
+            .reachesMark(COMMITTED, IN_DOUBT, "withdrew an attempt")
+            .reachesMark("refused: past its deadline", "refused: after a pause")
+            .search(Search.deep(LOOSE, 500, 200)),
         CoordinatorScenario.large(CoordinatorWorkload.batches())
             .splitting()
             .refinement("refines.batches")

@@ -41,6 +41,7 @@ record CoordinatorScenario(
 
   private static final int FIRST_SHARD_NODE = 10;
   private static final int DIRECTORS_NODE = 9;
+  private static final List<Long> UNTIMED = List.of(Store.Request.NO_DEADLINE);
   private static final Crash[] RESTARTS = {Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK};
 
   static CoordinatorScenario small(CoordinatorWorkload coordinatorWorkload) {
@@ -103,6 +104,11 @@ record CoordinatorScenario(
 
   /** Together they do nothing that one atomic store could not. */
   Check refinement(String name) {
+    return refinement(name, UNTIMED);
+  }
+
+  /** The same, for requests with any of these deadlines. */
+  Check refinement(String name, List<Long> deadlines) {
     Piece cluster =
         coordinators(false)
             .and(shards())
@@ -114,7 +120,7 @@ record CoordinatorScenario(
     return named(name, RESTARTS)
         .of(cluster)
         .refines(StorePieces.model(addresses(), CoordinatorWorkload.OPENING, forgets()))
-        .within(clients(false));
+        .within(clients(false, deadlines));
   }
 
   /**
@@ -189,9 +195,13 @@ record CoordinatorScenario(
   }
 
   private Piece clients(boolean insist) {
+    return clients(insist, UNTIMED);
+  }
+
+  private Piece clients(boolean insist, List<Long> deadlines) {
     Piece clients =
         StorePieces.anyClients(
-            addresses(), workload.commands(), workload.improviser(), workload.window(), insist);
+            addresses(), workload.commands(), workload.improviser(), deadlines, workload.window(), insist);
     return workload.keepsMoney()
         ? clients.watchedBy(
             "balanced books",

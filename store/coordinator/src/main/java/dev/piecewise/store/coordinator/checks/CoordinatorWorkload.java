@@ -176,11 +176,10 @@ record CoordinatorWorkload(
             List.of(timed, untimed, status("{b}1"), AUDIT), List.of(timed, reuse, status("{a}2"))));
   }
 
-  /** One id through two coordinators, with a limit on its wait as the door sets one. */
+  /** One id through two coordinators, either of which may have had it for too long. */
   static CoordinatorWorkload staleResend() {
     List<Op> ops = List.of(transfer(B, A, 1));
-    Command resent =
-        new RunOnce(Bytes.of("{b}1"), RunOnce.NO_DEADLINE, ops).staleAt(DEADLINE_MILLIS);
+    Command resent = new RunOnce(Bytes.of("{b}1"), RunOnce.NO_DEADLINE, ops);
     return new CoordinatorWorkload(
         1, true, List.of(List.of(resent, AUDIT), List.of(resent, AUDIT)));
   }

@@ -83,6 +83,11 @@ final class ConcurrentCalls {
     return next - first;
   }
 
+  /** How many calls before the one with this tag have no reply. */
+  long placeOf(long tag) {
+    return tag - first;
+  }
+
   long heldBytes() {
     return heldBytes;
   }

@@ -29,6 +29,7 @@ public final class Connection implements Machine<Object> {
 
   private final Ref<Store.Request> coordinator;
   private final ConnectionSettings settings;
+  private final CallDeadlines deadlines;
   private final ReplyQueue replyQueue;
 
   /** The calls that have not begun. The socket bounds how many there are. */
@@ -51,7 +52,8 @@ public final class Connection implements Machine<Object> {
       ConnectionSettings settings) {
     this.coordinator = coordinator;
     this.settings = settings;
-    this.replyQueue = new ReplyQueue(socket, settings.replyBytes());
+    this.deadlines = new CallDeadlines(settings);
+    this.replyQueue = new ReplyQueue(socket, settings.replyBytes(), deadlines);
     this.concurrent = new ConcurrentCalls(settings, replyQueue);
   }
 
@@ -62,9 +64,18 @@ public final class Connection implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    deadlines.advanceTo(context.elapsedMillis());
     switch (message) {
-      case SocketProtocol.Calls(List<Call> calls) -> waiting.addAll(calls);
-      case SocketProtocol.Room _ -> replyQueue.gotRoom();
+      case SocketProtocol.Calls(List<Call> calls, long arrivedMillis) -> {
+        waiting.addAll(calls);
+        deadlines.arrived(calls.size(), arrivedMillis);
+      }
+      case SocketProtocol.Paused(long untilMillis) -> deadlines.paused(untilMillis);
+      case SocketProtocol.Room _ -> {
+        // The wait for a client that does not read is its own.
+        replyQueue.gotRoom();
+        deadlines.restart();
+      }
       case Store.Reply(long tag, CommandResult commandResult) when tag != JOB_TAG ->
           concurrent.finish(tag, commandResult, context);
       case Store.Reply(_, CommandResult commandResult) -> {
@@ -78,7 +89,7 @@ public final class Connection implements Machine<Object> {
                   : "went on with a part of a batch");
         }
       }
-      default -> throw new UnexpectedInput("a connection takes calls, room and answers");
+      default -> throw new UnexpectedInput("a connection takes calls, pauses, room and answers");
     }
     while (replyQueue.hasRoom() && !jobAwaitsAnswer && (connectionJob != null || mayBeginNext())) {
       if (connectionJob != null) {
@@ -183,6 +194,8 @@ public final class Connection implements Machine<Object> {
    * Only TXN calls are not patient, and can have their client shed. Stock clients resend nothing.
    */
   private void ask(long tag, Command command, boolean patient, Context context) {
-    context.send(coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, patient));
+    long deadline = deadlines.behind(tag == JOB_TAG ? 0 : concurrent.placeOf(tag));
+    context.send(
+        coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, patient, deadline));
   }
 }

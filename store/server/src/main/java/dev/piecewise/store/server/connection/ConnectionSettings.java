@@ -14,6 +14,8 @@ package dev.piecewise.store.server.connection;
  * @param replyBytes after this much of replies, the connection asks the socket for room
  * @param spareGuesses how often other clients may overturn what an EXEC guessed of its MSETNX
  *     commands, before it is refused
+ * @param callMillis how long a call may be the oldest before it is withdrawn
+ * @param backlogMillis how long after its arrival a call behind a failed one is withdrawn
  */
 public record ConnectionSettings(
     int batchOps,
@@ -23,7 +25,7 @@ public record ConnectionSettings(
     int concurrentCalls,
     int concurrentReads,
     int replyBytes,
-    int spareGuesses) {
+    int spareGuesses, long callMillis, long backlogMillis) {
   public static final ConnectionSettings STANDARD =
-      new ConnectionSettings(256, 1 << 20, 8, 16, 2_048, 128, 1 << 20, 16);
+      new ConnectionSettings(256, 1 << 20, 8, 16, 2_048, 128, 1 << 20, 16, 1_500, 2_250);
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 final class ReplyQueue {
   private final Ref<SocketProtocol.Output> socket;
   private final int allowanceBytes;
+  private final CallDeadlines deadlines;
   private final ArrayList<RespReply> unsent = new ArrayList<>();
 
   /** The weight of the replies since the socket last said that it had room. */
@@ -17,7 +18,8 @@ final class ReplyQueue {
 
   private boolean awaitingRoom;
 
-  ReplyQueue(Ref<SocketProtocol.Output> socket, int allowanceBytes) {
+  ReplyQueue(Ref<SocketProtocol.Output> socket, int allowanceBytes, CallDeadlines deadlines) {
+    this.deadlines = deadlines;
     this.socket = socket;
     this.allowanceBytes = allowanceBytes;
   }
@@ -28,6 +30,7 @@ final class ReplyQueue {
 
   void add(RespReply respReply) {
     unsent.add(respReply);
+    deadlines.replied(respReply);
     spentBytes = Math.min(allowanceBytes, spentBytes + RespReply.weight(respReply));
   }
 

@@ -18,7 +18,11 @@ public final class SocketProtocol {
 
   public sealed interface Input {}
 
-  public record Calls(List<Call> calls) implements Input {}
+  /** The calls reached the node at this elapsed time, or possibly later. */
+  public record Calls(List<Call> calls, long arrivedMillis) implements Input {}
+
+  /** The node was paused. No call that arrived before this time may begin from now on. */
+  public record Paused(long untilMillis) implements Input {}
 
   /** Answers {@link AwaitRoom}. */
   public record Room() implements Input {}

@@ -142,15 +142,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean mayParse() {
-    return !saidGoodbye && !resting && !requestBacklog.isFull() && !awaitsWideRead();
+    return !saidGoodbye && !resting && !requestBacklog.isFull() && !awaitsWideRequest();
   }
 
   /**
    * Only a reply shows whether a client is still there. To take in the whole pipelines of a crowd
    * that has gone would keep the threads busy long afterwards.
    */
-  private boolean awaitsWideRead() {
-    return requestBacklog.hasWideRead() && shared.clients().isCrowded();
+  private boolean awaitsWideRequest() {
+    return requestBacklog.hasWideRequest() && shared.clients().isCrowded();
   }
 
   private boolean lacksMemoryFor(long inputBytes) {
@@ -214,11 +214,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     // A client that does not read is held back by its connection, and not given more to read.
     int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
     int refusals = 0;
+    requestBacklog.nextArrivedAt(since);
     for (RespRequest respRequest; !saidGoodbye && (respRequest = reader.next(in)) != null; ) {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
-          ParsedRequest parsedRequest =
-              InputAge.stamp(shared.commands().parse(words), since, channel);
+          ParsedRequest parsedRequest = shared.commands().parse(words);
           if (requestBacklog.shed(parsedRequest, most)) {
             refusals++;
           } else {
@@ -316,10 +316,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Does whatever the latest change allows. */
   private void proceed() {
     parseWhatWasKept();
-    List<Call> calls = requestBacklog.takeCalls();
-    if (!calls.isEmpty()) {
-      connection.accept(new SocketProtocol.Calls(calls));
-    }
+    requestBacklog.takeCalls().ifPresent(connection);
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
       connection.accept(new SocketProtocol.Room());

@@ -1,4 +1,5 @@
 package dev.piecewise.store.server.frontend;
+import io.netty.channel.ChannelDuplexHandler;
 
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Call;
@@ -15,23 +16,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds how long a channel's input may have waited in the kernel, while the node was paused or was
- * not reading. A TXN that waits for too long must not run: its client may have sent it through
- * another node, and that outcome may be forgotten by now.
+ * Tells when a channel's input arrived. That is when it is read, unless it may have waited in the
+ * kernel while the node was paused or was not reading. Then it is the earliest possible time.
  *
  * <p>It takes a mark of the time, and later finds that all that had come before the mark has been
  * read: the channel is empty, or has yielded as much as its queue holds. The mark always precedes
  * the finding, so a pause at any point makes input look older, and never younger. A listener has
  * one too, and hands its bound on to each connection that it accepts.
  */
-final class InputAge extends ChannelInboundHandlerAdapter {
+final class InputAge extends ChannelDuplexHandler {
+  private enum Event {
+    PAUSE_ENDED
+  }
+
   /** The least time between marks, in which a client sends what had found no room in the queue. */
   private static final long SETTLING_MILLIS = 100;
 
-  private static final int LOOKS_PER_WAIT = 16;
-
-  private final long longestWaitMillis;
-  private final LongSupplier uptime;
+  private final PauseDetector pauses;
 
   /** All that came before this time has been read. */
   private long readUpTo;
@@ -41,46 +42,58 @@ final class InputAge extends ChannelInboundHandlerAdapter {
   /** How many more bytes or connections may be left of those that had come before the mark. */
   private long unreadAtMost;
 
-  /** What {@link #readUpTo} was when the latest input was read. */
-  private long inputSince;
+  /** When the latest input arrived. */
+  private long arrivedMillis;
+
+  /** What is read before this time may have waited, since the channel was not being read. */
+  private long heldBackUntil = Long.MIN_VALUE;
 
   private boolean quiet;
   private Future<?> nextLook;
 
   /** For a listener that is yet to be bound. */
-  InputAge(Duration longestWait, LongSupplier uptime) {
-    this(longestWait.toMillis(), uptime, uptime.getAsLong());
+  InputAge(PauseDetector pauses) {
+    this(pauses, pauses.nowMillis());
   }
 
-  private InputAge(long longestWaitMillis, LongSupplier uptime, long readUpTo) {
-    this.longestWaitMillis = longestWaitMillis;
-    this.uptime = uptime;
+  private InputAge(PauseDetector pauses, long readUpTo) {
+    this.pauses = pauses;
     this.readUpTo = readUpTo;
-    this.inputSince = readUpTo;
+    this.arrivedMillis = readUpTo;
   }
 
-  /** No input of the channel's latest read came before this time. */
   static long ofLatestRead(Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
-    return age == null ? 0 : age.inputSince;
+    return age == null ? 0 : age.arrivedMillis;
   }
 
   /**
-   * Tells a TXN when it will have waited for too long, given {@link #ofLatestRead} for its bytes.
+   * After a pause, finds out soon that an idle channel has nothing from before it. Any thread may
+   * call this.
    */
-  static ParsedRequest stamp(ParsedRequest request, long since, Channel channel) {
-    InputAge age = channel.pipeline().get(InputAge.class);
-    if (age != null && request instanceof Call.Concurrent(Command.RunOnce transaction)) {
-      return new Call.Concurrent(transaction.staleAt(since + age.longestWaitMillis));
+  static void catchUp(Channel channel) {
+    channel.pipeline().fireUserEventTriggered(Event.PAUSE_ENDED);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == Event.PAUSE_ENDED) {
+      startOver(context.channel());
+    } else {
+      context.fireUserEventTriggered(event);
     }
-    return request;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    takeMark(context.channel());
-    lookAfter(SETTLING_MILLIS, context.channel());
+    startOver(context.channel());
     context.fireChannelActive();
+  }
+
+  private void startOver(Channel channel) {
+    quiet = false;
+    takeMark(channel);
+    lookAfter(SETTLING_MILLIS, channel);
   }
 
   @Override
@@ -94,19 +107,37 @@ final class InputAge extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
     quiet = false;
-    inputSince = readUpTo;
+    long nowMillis = pauses.nowMillis();
+    boolean mayHaveWaited = readUpTo < pauses.pausedUntilMillis() || nowMillis < heldBackUntil;
+    arrivedMillis = mayHaveWaited ? Math.max(arrivedMillis, readUpTo) : nowMillis;
     boolean emptied = false;
     if (input instanceof ByteBuf bytes) {
       unreadAtMost -= bytes.readableBytes();
       emptied = bytes.isWritable();
     } else if (input instanceof Channel accepted) {
       unreadAtMost--;
-      accepted.pipeline().addFirst(new InputAge(longestWaitMillis, uptime, readUpTo));
+      accepted.pipeline().addFirst(new InputAge(pauses, readUpTo));
     }
     if (emptied || unreadAtMost < 0) {
       passMark(context.channel());
     }
     context.fireChannelRead(input);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    context.fireChannelReadComplete();
+    if (!context.channel().config().isAutoRead()) {
+      heldBackUntil = Long.MAX_VALUE;
+    }
+  }
+
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (heldBackUntil == Long.MAX_VALUE) {
+      heldBackUntil = pauses.nowMillis() + SETTLING_MILLIS;
+    }
+    context.read();
   }
 
   /** The event loop polls its channels between two looks, so one that stayed quiet is empty. */
@@ -115,30 +146,28 @@ final class InputAge extends ChannelInboundHandlerAdapter {
     if (quiet && reading) {
       passMark(channel);
     }
-    long restMillis = longestWaitMillis / LOOKS_PER_WAIT;
-    long lagMillis = uptime.getAsLong() - readUpTo;
-    if (!quiet && reading && uptime.getAsLong() - mark >= SETTLING_MILLIS) {
-      quiet = true;
-      lookAfter(1, channel);
-    } else {
-      quiet = false;
-      lookAfter(lagMillis > 2 * restMillis ? SETTLING_MILLIS : restMillis, channel);
+    quiet = !quiet && reading && pauses.nowMillis() - mark >= SETTLING_MILLIS;
+    if (readUpTo < pauses.pausedUntilMillis()) {
+      lookAfter(quiet ? 1 : SETTLING_MILLIS, channel);
     }
   }
 
   private void lookAfter(long millis, Channel channel) {
+    if (nextLook != null) {
+      nextLook.cancel(false);
+    }
     nextLook = channel.eventLoop().schedule(() -> look(channel), millis, TimeUnit.MILLISECONDS);
   }
 
   private void passMark(Channel channel) {
-    if (uptime.getAsLong() - mark >= SETTLING_MILLIS) {
+    if (pauses.nowMillis() - mark >= SETTLING_MILLIS) {
       readUpTo = mark;
       takeMark(channel);
     }
   }
 
   private void takeMark(Channel channel) {
-    mark = uptime.getAsLong();
+    mark = pauses.nowMillis();
     // Only a listener has a backlog. Linux may allow twice the size that it gives for a buffer.
     Integer backlog = channel.config().getOption(ChannelOption.SO_BACKLOG);
     Integer buffer = channel.isOpen() ? channel.config().getOption(ChannelOption.SO_RCVBUF) : null;

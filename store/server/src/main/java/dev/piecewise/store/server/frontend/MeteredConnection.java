@@ -1,4 +1,5 @@
 package dev.piecewise.store.server.frontend;
+import dev.piecewise.store.server.connection.SocketProtocol;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
@@ -7,20 +8,29 @@ import io.netty.channel.Channel;
 
 /**
  * Runs a connection, and tells its socket how much it holds. The socket could not ask, since it has
- * nothing to do while the oldest call has no answer.
+ * nothing to do while the oldest call has no answer. It also tells the connection of a pause,
+ * ahead of whichever input comes first after it.
  */
 final class MeteredConnection implements Machine<Object> {
   private final Connection connection;
   private final Channel channel;
+  private final PauseDetector pauses;
   private long reportedBytes;
+  private long pausedUntilMillis = PauseDetector.NO_PAUSE;
 
-  MeteredConnection(Connection connection, Channel channel) {
+  MeteredConnection(Connection connection, Channel channel, PauseDetector pauses) {
+    this.pauses = pauses;
     this.connection = connection;
     this.channel = channel;
   }
 
   @Override
   public void receive(Object message, Context context) {
+    long latestMillis = pauses.pausedUntilMillis();
+    if (latestMillis != pausedUntilMillis) {
+      pausedUntilMillis = latestMillis;
+      connection.receive(new SocketProtocol.Paused(latestMillis), context);
+    }
     connection.receive(message, context);
     long held = connection.heldBytes();
     long rounded = held - held % ClientSocket.MEMORY_STEP_BYTES;

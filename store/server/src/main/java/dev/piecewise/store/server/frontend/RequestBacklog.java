@@ -1,4 +1,6 @@
 package dev.piecewise.store.server.frontend;
+import dev.piecewise.store.server.connection.SocketProtocol;
+import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
@@ -25,16 +27,18 @@ final class RequestBacklog {
   /** More than MULTI and WATCH ever keep. */
   private static final long MAX_KEPT_BYTES = 2L * RequestLimits.TRANSACTION_BYTES;
 
-  private static final int WIDE_READ_KEYS = 32;
+  private static final int WIDE_KEYS = 32;
 
   private static final class Entry {
     final ParsedRequest request;
     final long bytes;
+    final long arrivedMillis;
 
     /** The replies to the requests that came straight after it, and were refused. */
     List<RespReply> refusalsAfter = List.of();
 
-    Entry(ParsedRequest request, long bytes) {
+    Entry(ParsedRequest request, long bytes, long arrivedMillis) {
+      this.arrivedMillis = arrivedMillis;
       this.request = request;
       this.bytes = bytes;
     }
@@ -43,7 +47,8 @@ final class RequestBacklog {
   private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
   private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
   private long bytes;
-  private int wideReads;
+  private long arrivedMillis;
+  private int wideRequests;
 
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
   private long keptBytes;
@@ -80,26 +85,32 @@ final class RequestBacklog {
     return true;
   }
 
+  /** Dates the requests that are added from now on. */
+  void nextArrivedAt(long millis) {
+    arrivedMillis = millis;
+  }
+
   void add(ParsedRequest request, long weight) {
-    withSocket.add(new Entry(request, weight));
+    withSocket.add(new Entry(request, weight, arrivedMillis));
     bytes += weight;
-    wideReads += isWideRead(request) ? 1 : 0;
+    wideRequests += isWide(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
     }
   }
 
   /** The calls to pass on now: those before the first request that is for the socket itself. */
-  List<Call> takeCalls() {
-    if (withSocket.isEmpty()) {
-      return List.of();
+  Optional<SocketProtocol.Calls> takeCalls() {
+    if (withSocket.isEmpty() || !(withSocket.getFirst().request instanceof Call)) {
+      return Optional.empty();
     }
+    long oldestMillis = withSocket.getFirst().arrivedMillis;
     var calls = new ArrayList<Call>(withSocket.size());
     while (!withSocket.isEmpty() && withSocket.getFirst().request instanceof Call call) {
       calls.add(call);
       withConnection.add(withSocket.removeFirst());
     }
-    return List.copyOf(calls);
+    return Optional.of(new SocketProtocol.Calls(List.copyOf(calls), oldestMillis));
   }
 
   /** The oldest request if the connection is not the one to answer it, or else null. */
@@ -111,7 +122,7 @@ final class RequestBacklog {
   List<RespReply> answered(RespReply respReply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
-    wideReads -= isWideRead(entry.request) ? 1 : 0;
+    wideRequests -= isWide(entry.request) ? 1 : 0;
     refusals -= entry.refusalsAfter.size();
     if (respReply.equals(RespReply.QUEUED)) {
       keptBytes = Math.min(MAX_KEPT_BYTES, keptBytes + entry.bytes);
@@ -137,14 +148,12 @@ final class RequestBacklog {
     return respReply instanceof RespReply.Problem(String text) && text.startsWith("ERR");
   }
 
-  private static boolean isWideRead(ParsedRequest request) {
-    return request instanceof Call.Data data
-        && data.ops().size() >= WIDE_READ_KEYS
-        && data.isRead();
+  private static boolean isWide(ParsedRequest request) {
+    return request instanceof Call.Data data && data.ops().size() >= WIDE_KEYS;
   }
 
-  boolean hasWideRead() {
-    return wideReads > 0;
+  boolean hasWideRequest() {
+    return wideRequests > 0;
   }
 
   boolean isEmpty() {

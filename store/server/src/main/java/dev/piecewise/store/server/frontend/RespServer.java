@@ -1,4 +1,6 @@
 package dev.piecewise.store.server.frontend;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
@@ -39,7 +41,11 @@ public final class RespServer implements AutoCloseable {
   private final List<Ref<Store.Request>> coordinators;
   private final ClientRegistry clientRegistry;
   private final ClientSocket.Shared shared;
-  private final Channel listener;
+  private final PauseDetector pauses = new PauseDetector(Uptime.SYSTEM, this::afterPause);
+  private final List<Future<?>> pauseChecks = new ArrayList<>();
+
+  /** Null until it is bound. */
+  private volatile Channel listener;
 
   /**
    * Starts to listen. It needs no bindings, and no types in the node's codec.
@@ -64,8 +70,7 @@ public final class RespServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel unbound) {
-                    var age = new InputAge(settings.longestWait(), Uptime.SYSTEM);
-                    unbound.pipeline().addLast(age, new AcceptPacing());
+                    unbound.pipeline().addLast(new InputAge(pauses), new AcceptPacing());
                   }
                 })
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -87,6 +92,14 @@ public final class RespServer implements AutoCloseable {
       throw new IOException(bound.cause().getMessage(), bound.cause());
     }
     this.listener = bound.channel();
+    node.eventLoops().forEach(loop -> pauseChecks.add(pauses.watch(loop)));
+  }
+
+  private void afterPause() {
+    if (listener != null) {
+      InputAge.catchUp(listener);
+    }
+    clientRegistry.all().forEach(InputAge::catchUp);
   }
 
   public InetSocketAddress address() {
@@ -96,6 +109,7 @@ public final class RespServer implements AutoCloseable {
   /** Closes every client too. Call it before the node is closed. */
   @Override
   public void close() {
+    pauseChecks.forEach(check -> check.cancel(false));
     listener.close().awaitUninterruptibly();
     clientRegistry.all().stream()
         .map(Channel::close)
@@ -117,7 +131,7 @@ public final class RespServer implements AutoCloseable {
             coordinator,
             _ ->
                 new MeteredConnection(
-                    new Connection(socket, coordinator, ConnectionSettings.STANDARD), client),
+                    new Connection(socket, coordinator, ConnectionSettings.STANDARD), client, pauses),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
     Ref<Store.Reply> asker = connection.as(Store.CLIENT);

@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node treats its clients.
  *
- * @param longestWait after which a TXN that has not begun is refused
  * @param isOperatorToken judges the password of {@code AUTH operator}
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param clientMemoryBytes for the requests and replies of all clients together
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public record RespServerSettings(
     InetSocketAddress address,
     boolean allowFlush,
-    Duration longestWait,
     Predicate<Bytes> isOperatorToken,
     NodeAuthenticator prover,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
@@ -38,7 +36,6 @@ public record RespServerSettings(
   public RespServerSettings(
       InetSocketAddress address,
       boolean allowFlush,
-      Duration longestWait,
       Predicate<Bytes> isOperatorToken,
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
@@ -46,7 +43,6 @@ public record RespServerSettings(
     this(
         address,
         allowFlush,
-        longestWait,
         isOperatorToken,
         prover,
         admin,

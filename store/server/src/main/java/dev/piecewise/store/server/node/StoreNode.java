@@ -254,7 +254,6 @@ public final class StoreNode implements AutoCloseable {
         new RespServerSettings(
             address.resolve(),
             config.tuning().allowFlush(),
-            ParticipantSettings.longestWait(config.retention()),
             token::matches,
             token::prove,
             adminCommands::answer,

@@ -33,7 +33,7 @@ class ClientSocketTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ClientRegistry clientRegistry = new ClientRegistry(2, CLIENT_MEMORY);
   private int unanswered;
-  private Call lastCall;
+  private SocketProtocol.Calls lastCalls;
 
   @BeforeEach
   void open() {
@@ -104,22 +104,22 @@ class ClientSocketTest {
   }
 
   @Test
-  void aTransactionThatIsKeptUnparsedKeepsItsAge() {
+  void aRequestThatIsKeptUnparsedKeepsItsAge() {
     var uptime = new AtomicLong();
-    channel.pipeline().addFirst(new InputAge(Duration.ofHours(1), uptime::get));
+    channel.pipeline().addFirst(new InputAge(new PauseDetector(uptime::get, () -> {})));
     receive("PING\n".repeat(3_000));
     receive("TXN t DEL k\n");
-    uptime.addAndGet(Duration.ofHours(2).toMillis());
-    for (int second = 0; second < 3; second++) {
+
+    for (int second = 0; second < 10; second++) {
       uptime.addAndGet(1_000);
       // A read that does not fill its buffer has emptied the socket.
       channel.writeInbound(Unpooled.buffer(8).writeByte('\n'));
     }
-    assertThat(uptime.get() - InputAge.ofLatestRead(channel)).isLessThan(10_000);
-
+    assertThat(InputAge.ofLatestRead(channel)).isGreaterThan(5_000);
     answerAll();
-    var transaction = (RunOnce) ((Call.Concurrent) lastCall).command();
-    assertThat(transaction.staleAtMillis()).isLessThan(uptime.get());
+
+    assertThat(lastCalls.calls()).singleElement().isInstanceOf(Call.Concurrent.class);
+    assertThat(lastCalls.arrivedMillis()).isZero();
   }
 
   @Test
@@ -143,7 +143,7 @@ class ClientSocketTest {
   }
 
   @Test
-  void onACrowdedNodeWhatFollowsAWideReadIsParsedOnlyOnceThatIsAnswered() {
+  void onACrowdedNodeWhatFollowsAWideRequestIsParsedOnlyOnceThatIsAnswered() {
     String wide = "MGET" + " k".repeat(32) + "\n";
     receive(wide);
     receive(wide);
@@ -158,7 +158,7 @@ class ClientSocketTest {
     receive(wide);
     receive("PING\n");
     assertThat(channel.config().isAutoRead()).isFalse();
-    assertThat(List.of(answerAll(), answerAll(), answerAll())).containsExactly(3, 1, 1);
+    assertThat(List.of(answerAll(), answerAll(), answerAll(), answerAll())).containsExactly(2, 1, 1, 1);
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
@@ -170,9 +170,9 @@ class ClientSocketTest {
   }
 
   private void take(SocketProtocol.Input input) {
-    if (input instanceof SocketProtocol.Calls(List<Call> calls)) {
-      unanswered += calls.size();
-      lastCall = calls.getLast();
+    if (input instanceof SocketProtocol.Calls calls) {
+      unanswered += calls.calls().size();
+      lastCalls = calls;
     }
   }
 

@@ -24,7 +24,6 @@ class DescriptorsTest {
         new RespServerSettings(
             new InetSocketAddress(0),
             false,
-            Duration.ofHours(1),
             _ -> false,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>(),

@@ -33,14 +33,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A real node and front door, before a store in memory that refuses the key or id "away" and never
- * answers about the key "stuck", except to refuse a batch. It commits a TXN only if that says when
- * it will be stale.
+ * answers about the key "stuck", except to refuse a batch. It keeps to deadlines.
  */
 final class Doorstep implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final Ref<Store.Request> COORDINATOR = Store.COORDINATOR.at(0);
-  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
   /** How many clients the store has been told are gone. */
   final AtomicInteger departures = new AtomicInteger();
@@ -67,7 +65,6 @@ final class Doorstep implements AutoCloseable {
             new RespServerSettings(
                 ANY_PORT,
                 false,
-                LONGEST_WAIT,
                 Bytes.of("token")::equals,
                 (challenge, _) ->
                     Optional.of("proof").filter(_ -> challenge.equals(Bytes.of("challenge"))),
@@ -86,6 +83,15 @@ final class Doorstep implements AutoCloseable {
 
   /** The node's threads wait meanwhile, so the bytes are there when it accepts the connection. */
   Client connectWith(String bytes) throws IOException {
+    return whilePaused(() -> connect().send(bytes));
+  }
+
+  interface Step {
+    Client run() throws IOException;
+  }
+
+  /** Keeps all the node's threads from running meanwhile. */
+  Client whilePaused(Step step) throws IOException {
     var sent = new CompletableFuture<Boolean>();
     try {
       for (var loop : node.eventLoops()) {
@@ -97,7 +103,7 @@ final class Doorstep implements AutoCloseable {
             });
         waits.join();
       }
-      return connect().send(bytes);
+      return step.run();
     } finally {
       sent.complete(true);
     }
@@ -162,13 +168,14 @@ final class Doorstep implements AutoCloseable {
         departures.incrementAndGet();
         return;
       }
+      if (request.deadlineMillis() <= context.elapsedMillis()) {
+        context.send(request.client(), new Store.Reply(request.tag(), new CommandResult.TryAgain()));
+        return;
+      }
       if (request.command() instanceof Command.RunOnce once) {
-        long leftMillis = once.staleAtMillis() - context.elapsedMillis();
-        boolean fresh = leftMillis > 0 && leftMillis <= LONGEST_WAIT.toMillis() + 1_000;
+        boolean away = once.id().utf8().equals("away");
         CommandResult commandResult =
-            fresh && !once.id().utf8().equals("away")
-                ? new CommandResult.Committed(List.of())
-                : new CommandResult.TryAgain();
+            away ? new CommandResult.TryAgain() : new CommandResult.Committed(List.of());
         context.send(request.client(), new Store.Reply(request.tag(), commandResult));
         return;
       }

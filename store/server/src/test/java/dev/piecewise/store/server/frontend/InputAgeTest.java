@@ -2,36 +2,54 @@ package dev.piecewise.store.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.store.Command.RunOnce;
-import dev.piecewise.store.server.command.Call;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class InputAgeTest {
-  private static final long WAIT_MILLIS = 60_000;
+  private static final long PAUSE_MILLIS = 2_001;
 
   private long nowMillis;
-  private final EmbeddedChannel channel =
-      new EmbeddedChannel(new InputAge(Duration.ofMillis(WAIT_MILLIS), () -> nowMillis));
+  private final EmbeddedChannel channel = new EmbeddedChannel(false, false);
+  private final PauseDetector pauses =
+      new PauseDetector(() -> nowMillis, () -> InputAge.catchUp(channel));
+
+  @BeforeEach
+  void open() throws Exception {
+    channel.pipeline().addLast(new InputAge(pauses));
+    channel.register();
+    channel.freezeTime();
+    var _ = pauses.watch(channel.eventLoop());
+    channel.runScheduledPendingTasks();
+  }
 
   @Test
   void whatComesAfterALongSilenceIsFresh() {
-    run(10 * WAIT_MILLIS);
-    assertThat(readsStale(channel)).isFalse();
+    run(600_000);
+
+    assertThat(arrivalOfARead(channel)).isEqualTo(nowMillis);
+  }
+
+  @Test
+  void andSoIsWhatComesAWhileAfterAPause() {
+    pass(PAUSE_MILLIS);
+    run(200);
+
+    assertThat(arrivalOfARead(channel)).isEqualTo(nowMillis);
   }
 
   @Test
   void whatIsReadAfterAPauseIsStaleEvenIfTheTimersRunFirst() {
     run(1_000);
-    pass(WAIT_MILLIS);
+    pass(PAUSE_MILLIS);
+
     assertThat(readsStale(channel)).isTrue();
     assertThat(readsStale(channel)).isTrue();
     run(1_000);
@@ -39,27 +57,75 @@ class InputAgeTest {
   }
 
   @Test
-  void whatWaitedWhileTheChannelWasNotReadIsStale() {
-    channel.config().setAutoRead(false);
-    run(WAIT_MILLIS);
-    channel.config().setAutoRead(true);
+  void orIfTheyHaveNotRunYet() {
+    nowMillis += PAUSE_MILLIS;
+
     assertThat(readsStale(channel)).isTrue();
+  }
+
+  @Test
+  void orIfItIsReadOnlyMuchLater() {
+    channel.config().setAutoRead(false);
+    pass(PAUSE_MILLIS);
+    run(10_000);
+    channel.config().setAutoRead(true);
+
+    assertThat(readsStale(channel)).isTrue();
+  }
+
+  @Test
+  void whatWaitedWhileTheChannelWasNotReadIsAsOldAsTheReadBefore() {
+    run(1_000);
+    arrivalOfARead(channel);
+    channel.config().setAutoRead(false);
+    channel.pipeline().fireChannelReadComplete();
+    run(60_000);
+    channel.config().setAutoRead(true);
+
+    assertThat(arrivalOfARead(channel)).isEqualTo(1_000);
+    run(200);
+    assertThat(arrivalOfARead(channel)).isEqualTo(nowMillis);
   }
 
   @Test
   void aConnectionThatWaitedToBeAcceptedIsAsOldAsThePause() throws Exception {
     assertThat(readsStale(accept())).isFalse();
-    pass(WAIT_MILLIS);
+    pass(PAUSE_MILLIS);
     assertThat(readsStale(accept())).isTrue();
     run(1_000);
     assertThat(readsStale(accept())).isFalse();
   }
 
+  /** K5. */
   @Test
-  void aRealDoorTellsEachTransactionWhenItWillBeStale(@TempDir Path folder) throws IOException {
-    try (var door = new Doorstep(folder, 1, 1 << 20)) {
-      assertThat(door.connect().send("TXN t DEL k\r\n").lines(1)).containsExactly("+COMMITTED");
+  void aRealNodeRunsNothingThatWasSentDuringALongPause(@TempDir Path folder) throws IOException {
+    try (var door = new Doorstep(folder, 2, 1 << 20)) {
+      var old = door.connect();
+      assertThat(old.send("INCR k\r\n").lines(1)).containsExactly(":1");
+
+      var newcomer =
+          door.whilePaused(
+              () -> {
+                old.send("INCR k\r\nPING\r\nTXN t DEL k\r\n");
+                var client = door.connect().send("INCR k\r\n");
+                sleep(Duration.ofMillis(PAUSE_MILLIS));
+                return client;
+              });
+
+      String refused = "-REFUSED the request had no effect; send it again";
+      assertThat(old.lines(3)).containsExactly(refused, "+PONG", "-TRYAGAIN");
+      assertThat(newcomer.lines(1)).containsExactly(refused);
+      String reply = refused;
+      for (int tries = 0; reply.equals(refused) && tries < 600; tries++) {
+        sleep(Duration.ofMillis(100));
+        reply = old.send("INCR k\r\n").lines(1).getFirst();
+      }
+      assertThat(reply).isEqualTo(":2");
     }
+  }
+
+  private static void sleep(Duration time) {
+    new CompletableFuture<>().completeOnTimeout(0, time.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   private EmbeddedChannel accept() throws Exception {
@@ -70,13 +136,13 @@ class InputAgeTest {
     return accepted;
   }
 
-  private boolean readsStale(EmbeddedChannel from) {
+  private static long arrivalOfARead(EmbeddedChannel from) {
     from.pipeline().fireChannelRead(Unpooled.buffer(8).writeByte(0));
-    var call = new Call.Concurrent(new RunOnce(Bytes.of("t"), RunOnce.NO_DEADLINE, List.of()));
-    var stamped =
-        (RunOnce)
-            ((Call.Concurrent) InputAge.stamp(call, InputAge.ofLatestRead(from), from)).command();
-    return stamped.staleAtMillis() <= nowMillis;
+    return InputAge.ofLatestRead(from);
+  }
+
+  private boolean readsStale(EmbeddedChannel from) {
+    return arrivalOfARead(from) < pauses.pausedUntilMillis();
   }
 
   private void run(long millis) {
@@ -87,7 +153,6 @@ class InputAgeTest {
 
   private void pass(long millis) {
     nowMillis += millis;
-    channel.freezeTime();
     channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
     channel.runScheduledPendingTasks();
   }

@@ -28,6 +28,7 @@ public final class AnyStoreClient implements Machine<Store.Reply>, Spontaneous {
   private final List<Stage> stages;
   private RandomCommandSource randomCommandSource = RandomCommandSource.NONE;
   private int improvised;
+  private List<Long> deadlines = List.of(Store.Request.NO_DEADLINE);
 
   /**
    * @param window how many commands may be unanswered at once
@@ -44,6 +45,12 @@ public final class AnyStoreClient implements Machine<Store.Reply>, Spontaneous {
   /** The same client, which also makes up commands as it goes. */
   AnyStoreClient improvising(RandomCommandSource how) {
     randomCommandSource = how;
+    return this;
+  }
+
+  /** The same client, which gives each request any of these deadlines. */
+  AnyStoreClient withDeadlines(List<Long> millis) {
+    deadlines = millis;
     return this;
   }
 
@@ -83,8 +90,9 @@ public final class AnyStoreClient implements Machine<Store.Reply>, Spontaneous {
 
   private void send(int tag, Context context) {
     stages.set(tag, Stage.OPEN);
+    long deadline = deadlines.size() == 1 ? deadlines.getFirst() : context.choose(deadlines);
     var request =
-        new Store.Request(context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1);
+        new Store.Request(context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1, deadline);
     context.send(context.self(Store.COORDINATOR), request);
   }
 

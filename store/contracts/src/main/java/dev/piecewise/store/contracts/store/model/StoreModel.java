@@ -90,6 +90,9 @@ public final class StoreModel implements SharedModel<Store.Request> {
           case Command.Batch(var ops) -> new Waiting(new Command.Run(ops));
           case Command.Run _, RunOnce _, Command.Status _ -> new Waiting(request.command());
         };
+    if (request.deadlineMillis() == Store.Request.EXPIRED) {
+      first = new Done(new CommandResult.TryAgain());
+    }
     String name = "%s #%d at %s".formatted(caller.client(), caller.tag(), caller.coordinator());
     Require.ofSender(open.put(name, new Open(caller, first)) == null, "open tags differ");
   }
@@ -122,7 +125,8 @@ public final class StoreModel implements SharedModel<Store.Request> {
       actions.mishap(
           "refuse " + name, context -> reply(name, new CommandResult.TryAgain(), context));
     }
-    if (stage instanceof Done || mayWrite(stage)) {
+    if ((stage instanceof Done done && !(done.answer() instanceof CommandResult.TryAgain))
+        || mayWrite(stage)) {
       actions.mishap(
           "doubt " + name,
           context -> {

@@ -35,12 +35,24 @@ public final class StorePieces {
       RandomCommandSource randomCommandSource,
       int window,
       boolean insist) {
+    List<Long> none = List.of(Store.Request.NO_DEADLINE);
+    return anyClients(coordinators, commands, randomCommandSource, none, window, insist);
+  }
+
+  /** The same, and each request has any of these deadlines. */
+  public static Piece anyClients(
+      List<Ref<Store.Request>> coordinators,
+      List<List<Command>> commands,
+      RandomCommandSource randomCommandSource,
+      List<Long> deadlines,
+      int window,
+      boolean insist) {
     return Piece.model("any store client")
         .bind(
             self -> {
               int index = coordinators.indexOf(self.as(Store.COORDINATOR));
               return new AnyStoreClient(commands.get(index), window, insist)
-                  .improvising(randomCommandSource);
+                  .improvising(randomCommandSource).withDeadlines(deadlines);
             },
             Store.CLIENT)
         .start(

@@ -1,4 +1,5 @@
 package dev.piecewise.store.server.connection.checks;
+import dev.piecewise.store.server.connection.model.PauseMonitor;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -37,7 +38,7 @@ public final class ConnectionChecks implements Suite {
           VersionedValue.ABSENT);
 
   /** Batches of three operations, three overlapping calls, and room for about four replies. */
-  public static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 2, 1, 3, 2, 64, 1);
+  public static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 2, 1, 3, 2, 64, 1, 1_500, 2_250);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
@@ -176,6 +177,13 @@ public final class ConnectionChecks implements Suite {
               "MULTI; MSETNX a 1; EXEC"),
           Habits.of(1, 1, "FLUSHALL", "SET a 1"));
 
+  /** No two pipelines share a key, so that a request shows which one it is for. */
+  private static final List<Habits> AROUND_A_PAUSE =
+      List.of(
+          Habits.of(2, 4, "INCR a; INCR a", "TXN t ADD b 1; GET b", "MULTI; INCR {a}b; EXEC")
+              .pausing(),
+          Habits.of(0, 0));
+
   @Override
   public List<Check> checks() {
     Search small = Search.exhaustive(SMALL);
@@ -185,6 +193,15 @@ public final class ConnectionChecks implements Suite {
             .reachesMark(SHARED_AND_DROPPED),
         pacing("connection.paced.deep", MIXED, Search.deep(LARGE, 20_000, 300))
             .reaches("three crashes", view -> view.crashes() >= 3),
+        Check.named("connection.pause")
+            .of(
+                onTheStoreModel()
+                    .and(ConnectionPieces.anyClients(COORDINATORS, AROUND_A_PAUSE))
+                    .watchedBy("input from before a pause is refused", PauseMonitor::new))
+            .faults(FAULTS)
+            .reachesMark("reply REFUSED", "reply TRYAGAIN", "reply array", "reply COMMITTED")
+            .search(Search.exhaustive(SMALL.mishaps(0))),
+        refinement("pause", AROUND_A_PAUSE, small).reachesMark("reply REFUSED", "reply array"),
         refinement("pipelines", PIPELINES, small)
             .reachesMark(
                 "went on after a decline",

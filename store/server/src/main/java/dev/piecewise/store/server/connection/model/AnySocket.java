@@ -24,14 +24,19 @@ public final class AnySocket implements Machine<SocketProtocol.Output>, Spontane
    *
    * @param sends how many pipelines it sends in all
    * @param window it sends no more while this many calls are unanswered
+   * @param pauses whether its node may be paused once, after which older input may still be read
    */
-  public record Habits(List<Pipeline> menu, int sends, int window) {
+  public record Habits(List<Pipeline> menu, int sends, int window, boolean pauses) {
     /** Each pipeline is written as it would be typed: {@code "MULTI; INCR a; EXEC"}. */
     public static Habits of(int sends, int window, String... pipelines) {
       var table = new CommandTable(true);
       List<Pipeline> menu =
           Stream.of(pipelines).map(text -> new Pipeline(text, parse(text, table))).toList();
-      return new Habits(menu, sends, window);
+      return new Habits(menu, sends, window, false);
+    }
+
+    public Habits pausing() {
+      return new Habits(menu, sends, window, true);
     }
 
     private static List<Call> parse(String pipeline, CommandTable table) {
@@ -46,6 +51,10 @@ public final class AnySocket implements Machine<SocketProtocol.Output>, Spontane
   private int sent;
   private int unanswered;
   private boolean owesRoom;
+  private boolean paused;
+
+  /** When the input that is read next arrived: at 0, or else as the pause ended. */
+  private long arrivedMillis;
 
   public AnySocket(Habits habits) {
     this.habits = habits;
@@ -81,9 +90,19 @@ public final class AnySocket implements Machine<SocketProtocol.Output>, Spontane
               unanswered += pipeline.calls().size();
               context.send(
                   context.self(SocketProtocol.CONNECTION),
-                  new SocketProtocol.Calls(pipeline.calls()));
+                  new SocketProtocol.Calls(pipeline.calls(), arrivedMillis));
             });
       }
+    }
+    if (habits.pauses() && !paused) {
+      actions.may(
+          "wake from a pause",
+          context -> {
+            paused = true;
+            context.send(context.self(SocketProtocol.CONNECTION), new SocketProtocol.Paused(1));
+          });
+    } else if (paused && arrivedMillis == 0) {
+      actions.may("read the last input from before the pause", _ -> arrivedMillis = 1);
     }
     if (owesRoom) {
       actions.will(

@@ -47,7 +47,7 @@ public final class BackpressureMonitor implements Monitor {
   }
 
   private void sent(Object message) {
-    if (message instanceof Store.Request(_, _, Command command, _)) {
+    if (message instanceof Store.Request(_, _, Command command, _, _)) {
       boolean read =
           command instanceof Command.Run(List<Op> ops)
               && ops.stream().allMatch(ModelSession::isRead);

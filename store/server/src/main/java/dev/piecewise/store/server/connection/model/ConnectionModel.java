@@ -49,10 +49,12 @@ public final class ConnectionModel implements SharedModel<SocketProtocol.Input> 
     ModelSession modelSession =
         conversations.computeIfAbsent(context.self(), _ -> new ModelSession());
     switch (input) {
-      case SocketProtocol.Calls(List<Call> calls) -> {
+      case SocketProtocol.Calls(List<Call> calls, _) -> {
         calls.forEach(call -> modelSession.stages.add(new CallStage.Waiting(call)));
         modelSession.advance();
       }
+      // Any call may be refused. PauseMonitor says which must be.
+      case SocketProtocol.Paused _ -> {}
       case SocketProtocol.Room _ -> {
         Require.ofSender(modelSession.awaitsRoom, "room is given only when it is awaited");
         modelSession.awaitsRoom = false;

@@ -82,7 +82,7 @@ final class ModelSession {
     return op instanceof Op.Get || op instanceof Op.Exists || op instanceof Op.Length;
   }
 
-  private static List<Bytes> keysOf(Call call) {
+  static List<Bytes> keysOf(Call call) {
     List<Op> ops =
         switch (call) {
           case Call.Data data -> data.ops();
