@@ -435,12 +435,7 @@ final class AdmissionControl {
 
   private void tick(AdmissionQueue queue, String why, Context context) {
     queue.tick(
-        waitingWeight,
-        waitingByClient,
-        clientsResend(),
-        shed,
-        refusing(why, context),
-        context);
+        waitingWeight, waitingByClient, clientsResend(), shed, refusing(why, context), context);
   }
 
   /** For the requests that a queue hands over. */

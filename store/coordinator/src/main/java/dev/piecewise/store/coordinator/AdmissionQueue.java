@@ -1,6 +1,6 @@
 package dev.piecewise.store.coordinator;
-import dev.piecewise.machine.Context;
 
+import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

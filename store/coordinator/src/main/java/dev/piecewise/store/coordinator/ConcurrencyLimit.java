@@ -12,6 +12,9 @@ final class ConcurrencyLimit {
   /** The limit is kept in such parts of a request. */
   private static final int PARTS = 64;
 
+  /** Half a request's time. Where all answers are slow, the target would grow beyond it. */
+  private static final int MOST_ACCEPTABLE_MILLIS = 750;
+
   private final int least;
   private int limitParts;
   private int inUse;
@@ -50,7 +53,8 @@ final class ConcurrencyLimit {
     // A low limit accepts more delay than a high one. With one target for all, whichever
     // coordinator saw a millisecond less would take the others' shares.
     int doublings = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value());
-    int acceptable = 1 + targetMillis * Math.max(6, 16 - doublings) / 10;
+    int acceptable =
+        Math.min(MOST_ACCEPTABLE_MILLIS, 1 + targetMillis * Math.max(6, 16 - doublings) / 10);
     int step = Math.clamp(PARTS * (acceptable - millis) / acceptable, -PARTS / 2, PARTS / 2);
     if (step > 0 && 2 * PARTS * inUse < limitParts) {
       step = 4 * PARTS * inUse < limitParts ? -PARTS / 8 : 0;

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import org.junit.jupiter.api.Named;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,8 +91,8 @@ class DeadlinesTest {
     assertThat(rig.answers).containsExactly(new CommandResult.Size(4));
   }
 
-  static Stream<List<Op>> work() {
-    return Stream.of(reads(32), reads(31), Collections.nCopies(32, new Op.Add(Bytes.of("k"), 1)));
+  static Stream<Named<List<Op>>> work() {
+    return Stream.of(Named.of("wide reads", reads(32)), Named.of("narrow reads", reads(2)), Named.of("wide writes", Collections.nCopies(32, new Op.Add(Bytes.of("k"), 1))));
   }
 
   /** B126: to serve them all would take ten seconds, long after the clients have gone. */

@@ -31,7 +31,8 @@ public final class Store {
    * @param deadlineMillis by the node's elapsed time. From then on no attempt begins, and an open
    *     one is withdrawn. The coordinator brings it forward to the end of its own patience
    */
-  public record Request(Ref<Reply> client, long tag, Command command, boolean patient, long deadlineMillis) {
+  public record Request(
+      Ref<Reply> client, long tag, Command command, boolean patient, long deadlineMillis) {
     /** The coordinator counts its patience in ticks alone, and reads no clock for it. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 

@@ -1,5 +1,4 @@
 package dev.piecewise.store.coordinator.checks;
-import dev.piecewise.store.contracts.store.Store;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -7,6 +6,7 @@ import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StoreModel;
 import java.util.List;
 import java.util.stream.Stream;

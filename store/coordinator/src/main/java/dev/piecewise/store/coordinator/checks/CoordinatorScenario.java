@@ -201,7 +201,12 @@ record CoordinatorScenario(
   private Piece clients(boolean insist, List<Long> deadlines) {
     Piece clients =
         StorePieces.anyClients(
-            addresses(), workload.commands(), workload.improviser(), deadlines, workload.window(), insist);
+            addresses(),
+            workload.commands(),
+            workload.improviser(),
+            deadlines,
+            workload.window(),
+            insist);
     return workload.keepsMoney()
         ? clients.watchedBy(
             "balanced books",

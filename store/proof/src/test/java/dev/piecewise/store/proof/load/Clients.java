@@ -146,7 +146,8 @@ final class Clients {
       if (owed[node]++ == 0) {
         quietSinceMicros[node] = processors.nowMicros;
       }
-      connection.post(new SocketProtocol.Calls(List.of(wish.call), processors.nowMicros / 1_000), 0);
+      connection.post(
+          new SocketProtocol.Calls(List.of(wish.call), processors.nowMicros / 1_000), 0);
       retry(attempt, SILENCE_MICROS);
     }
 

@@ -196,6 +196,7 @@ public final class Connection implements Machine<Object> {
   private void ask(long tag, Command command, boolean patient, Context context) {
     long deadline = deadlines.behind(tag == JOB_TAG ? 0 : concurrent.placeOf(tag));
     context.send(
-        coordinator, new Store.Request(context.self(Store.CLIENT), tag, command, patient, deadline));
+        coordinator,
+        new Store.Request(context.self(Store.CLIENT), tag, command, patient, deadline));
   }
 }

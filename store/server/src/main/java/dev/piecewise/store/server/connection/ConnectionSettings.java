@@ -25,7 +25,9 @@ public record ConnectionSettings(
     int concurrentCalls,
     int concurrentReads,
     int replyBytes,
-    int spareGuesses, long callMillis, long backlogMillis) {
+    int spareGuesses,
+    long callMillis,
+    long backlogMillis) {
   public static final ConnectionSettings STANDARD =
       new ConnectionSettings(256, 1 << 20, 8, 16, 2_048, 128, 1 << 20, 16, 1_500, 2_250);
 }

@@ -1,19 +1,13 @@
 package dev.piecewise.store.server.frontend;
-import io.netty.channel.ChannelDuplexHandler;
 
-import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.ParsedRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
  * Tells when a channel's input arrived. That is when it is read, unless it may have waited in the

@@ -1,15 +1,15 @@
 package dev.piecewise.store.server.frontend;
-import dev.piecewise.store.server.connection.SocketProtocol;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.server.connection.Connection;
+import dev.piecewise.store.server.connection.SocketProtocol;
 import io.netty.channel.Channel;
 
 /**
  * Runs a connection, and tells its socket how much it holds. The socket could not ask, since it has
- * nothing to do while the oldest call has no answer. It also tells the connection of a pause,
- * ahead of whichever input comes first after it.
+ * nothing to do while the oldest call has no answer. It also tells the connection of a pause, ahead
+ * of whichever input comes first after it.
  */
 final class MeteredConnection implements Machine<Object> {
   private final Connection connection;

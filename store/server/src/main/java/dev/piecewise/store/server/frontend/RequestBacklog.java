@@ -1,18 +1,18 @@
 package dev.piecewise.store.server.frontend;
-import dev.piecewise.store.server.connection.SocketProtocol;
-import java.util.Optional;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.resp.RequestReader;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** One client's requests from when they are read until they are answered, and what they weigh. */

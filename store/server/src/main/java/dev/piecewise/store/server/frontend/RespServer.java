@@ -1,6 +1,4 @@
 package dev.piecewise.store.server.frontend;
-import java.util.concurrent.Future;
-import java.util.ArrayList;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
@@ -21,7 +19,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
 
@@ -131,7 +131,9 @@ public final class RespServer implements AutoCloseable {
             coordinator,
             _ ->
                 new MeteredConnection(
-                    new Connection(socket, coordinator, ConnectionSettings.STANDARD), client, pauses),
+                    new Connection(socket, coordinator, ConnectionSettings.STANDARD),
+                    client,
+                    pauses),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
     Ref<Store.Reply> asker = connection.as(Store.CLIENT);

@@ -4,7 +4,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.piecewise.machine.Bytes;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -40,14 +39,7 @@ public record RespServerSettings(
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       long clientMemoryBytes) {
-    this(
-        address,
-        allowFlush,
-        isOperatorToken,
-        prover,
-        admin,
-        clientsThatFit(),
-        clientMemoryBytes);
+    this(address, allowFlush, isOperatorToken, prover, admin, clientsThatFit(), clientMemoryBytes);
   }
 
   /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */

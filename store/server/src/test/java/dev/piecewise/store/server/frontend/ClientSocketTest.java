@@ -3,7 +3,6 @@ package dev.piecewise.store.server.frontend;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.store.Command.RunOnce;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -15,7 +14,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -158,7 +156,8 @@ class ClientSocketTest {
     receive(wide);
     receive("PING\n");
     assertThat(channel.config().isAutoRead()).isFalse();
-    assertThat(List.of(answerAll(), answerAll(), answerAll(), answerAll())).containsExactly(2, 1, 1, 1);
+    assertThat(List.of(answerAll(), answerAll(), answerAll(), answerAll()))
+        .containsExactly(2, 1, 1, 1);
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 

@@ -23,7 +23,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +168,8 @@ final class Doorstep implements AutoCloseable {
         return;
       }
       if (request.deadlineMillis() <= context.elapsedMillis()) {
-        context.send(request.client(), new Store.Reply(request.tag(), new CommandResult.TryAgain()));
+        context.send(
+            request.client(), new Store.Reply(request.tag(), new CommandResult.TryAgain()));
         return;
       }
       if (request.command() instanceof Command.RunOnce once) {

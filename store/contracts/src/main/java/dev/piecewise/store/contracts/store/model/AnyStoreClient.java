@@ -92,7 +92,8 @@ public final class AnyStoreClient implements Machine<Store.Reply>, Spontaneous {
     stages.set(tag, Stage.OPEN);
     long deadline = deadlines.size() == 1 ? deadlines.getFirst() : context.choose(deadlines);
     var request =
-        new Store.Request(context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1, deadline);
+        new Store.Request(
+            context.self(Store.CLIENT), tag, commands.get(tag), tag % 2 == 1, deadline);
     context.send(context.self(Store.COORDINATOR), request);
   }
 

@@ -52,7 +52,8 @@ public final class StorePieces {
             self -> {
               int index = coordinators.indexOf(self.as(Store.COORDINATOR));
               return new AnyStoreClient(commands.get(index), window, insist)
-                  .improvising(randomCommandSource).withDeadlines(deadlines);
+                  .improvising(randomCommandSource)
+                  .withDeadlines(deadlines);
             },
             Store.CLIENT)
         .start(

@@ -1,5 +1,4 @@
 package dev.piecewise.store.server.connection.checks;
-import dev.piecewise.store.server.connection.model.PauseMonitor;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -18,6 +17,7 @@ import dev.piecewise.store.server.connection.model.AnySocket;
 import dev.piecewise.store.server.connection.model.AnySocket.Habits;
 import dev.piecewise.store.server.connection.model.BackpressureMonitor;
 import dev.piecewise.store.server.connection.model.ConnectionPieces;
+import dev.piecewise.store.server.connection.model.PauseMonitor;
 import java.util.List;
 import java.util.Map;
 
@@ -38,7 +38,8 @@ public final class ConnectionChecks implements Suite {
           VersionedValue.ABSENT);
 
   /** Batches of three operations, three overlapping calls, and room for about four replies. */
-  public static final ConnectionSettings TINY = new ConnectionSettings(3, 64, 2, 1, 3, 2, 64, 1, 1_500, 2_250);
+  public static final ConnectionSettings TINY =
+      new ConnectionSettings(3, 64, 2, 1, 3, 2, 64, 1, 1_500, 2_250);
 
   private static final Faults FAULTS =
       Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.OLDER_DISK);
