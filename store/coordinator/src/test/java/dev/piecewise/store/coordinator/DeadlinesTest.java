@@ -1,5 +1,4 @@
 package dev.piecewise.store.coordinator;
-import org.junit.jupiter.api.Named;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,7 +92,10 @@ class DeadlinesTest {
   }
 
   static Stream<Named<List<Op>>> work() {
-    return Stream.of(Named.of("wide reads", reads(32)), Named.of("narrow reads", reads(2)), Named.of("wide writes", Collections.nCopies(32, new Op.Add(Bytes.of("k"), 1))));
+    return Stream.of(
+        Named.of("wide reads", reads(32)),
+        Named.of("narrow reads", reads(2)),
+        Named.of("wide writes", Collections.nCopies(32, new Op.Add(Bytes.of("k"), 1))));
   }
 
   /** B126: to serve them all would take ten seconds, long after the clients have gone. */
