@@ -128,7 +128,7 @@ final class RequestScheduler {
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;
     running.put(attemptId.number(), runningRequest);
-    send(runningRequest, calls, context);
+    send(calls, context);
   }
 
   private boolean isOverdueBy(int ticks, RunningRequest runningRequest, Context context) {
@@ -337,7 +337,7 @@ final class RequestScheduler {
       // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
       if (due && !leaderLocator.isSoughtFor(coordinatorSettings.quietTicks())) {
         context.mark("resent");
-        send(runningRequest, call, context);
+        send(call, context);
       }
     }
   }
@@ -367,7 +367,7 @@ final class RequestScheduler {
         LeaderLocator leaderLocator = routingTable.of(call.slot());
         if (leaderLocator.shard() == shard) {
           runningRequest.askedAtMillis = admission.nowMillis(context);
-          send(runningRequest, call, context);
+          send(call, context);
         }
       }
     }
@@ -382,9 +382,7 @@ final class RequestScheduler {
     for (RunningRequest runningRequest : List.copyOf(running.values())) {
       List<ShardRound.Call> calls = callsToRepeat(runningRequest, context);
       if (runningRequest.shardRound instanceof CommitRound) {
-        send(
-            runningRequest,
-            calls.stream().filter(it -> changedHands(it.slot(), former)).toList(),
+        send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(),
             context);
       } else if (calls.stream().anyMatch(it -> wasSplit(it.slot(), former))) {
         endRound(runningRequest, context);
@@ -411,7 +409,7 @@ final class RequestScheduler {
     runningRequest.shardRound.withdraw(context);
     runningRequest.withdrawn = true;
     runningRequest.roundTicks = 0;
-    send(runningRequest, runningRequest.shardRound.unanswered(), context);
+    send(runningRequest.shardRound.unanswered(), context);
   }
 
   private void park(RunningRequest runningRequest, int awaitedSlot) {
@@ -456,13 +454,13 @@ final class RequestScheduler {
     return shardRound;
   }
 
-  private void send(RunningRequest runningRequest, List<ShardRound.Call> calls, Context context) {
+  private void send(List<ShardRound.Call> calls, Context context) {
     for (ShardRound.Call call : calls) {
-      send(runningRequest, call, context);
+      send(call, context);
     }
   }
 
-  private void send(RunningRequest runningRequest, ShardRound.Call call, Context context) {
+  private void send(ShardRound.Call call, Context context) {
     routingTable.of(call.slot()).send(call.request(), context);
   }
 
