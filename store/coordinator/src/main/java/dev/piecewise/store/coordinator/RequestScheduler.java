@@ -382,8 +382,7 @@ final class RequestScheduler {
     for (RunningRequest runningRequest : List.copyOf(running.values())) {
       List<ShardRound.Call> calls = callsToRepeat(runningRequest, context);
       if (runningRequest.shardRound instanceof CommitRound) {
-        send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(),
-            context);
+        send(calls.stream().filter(it -> changedHands(it.slot(), former)).toList(), context);
       } else if (calls.stream().anyMatch(it -> wasSplit(it.slot(), former))) {
         endRound(runningRequest, context);
         start(runningRequest, context);
