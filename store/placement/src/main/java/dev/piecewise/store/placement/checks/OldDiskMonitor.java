@@ -81,7 +81,10 @@ public final class OldDiskMonitor implements Monitor {
     // The directory learns of a start in the witness only with its next record.
     Stream<DiskMark> starts = node.hasHeardTheDirectory ? Stream.of() : node.startsBefore.stream();
     return lacksAny(
-        Stream.concat(node.recordedBefore.stream(), starts).filter(mark -> mark.serial() > node.forgiven), id, view);
+        Stream.concat(node.recordedBefore.stream(), starts)
+            .filter(mark -> mark.serial() > node.forgiven),
+        id,
+        view);
   }
 
   /** Whether a node has restarted on a disk that is behind the witness's record. */
