@@ -13,10 +13,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of the shared log. The writer adds at one end and the cleaner retires from the other.
@@ -26,6 +29,7 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a view of a whole array.
 final class SegmentFiles {
+  private static final Logger log = LoggerFactory.getLogger(SharedLog.class);
   private static final String LIVE = ".log";
   private static final String SPARE = ".spare";
   private static final int MAX_SPARES = 4;
@@ -70,6 +74,15 @@ final class SegmentFiles {
                 throw damageAtEndOf(segment);
               });
       carried = torn == null ? List.of() : torn.intact();
+      if (torn == null ? newest().hasBegunBlock() : !torn.lost().isEmpty()) {
+        log.warn(
+            "The last block of {}, at byte {}, is incomplete. Dropped its writes of {}. That is"
+                + " harmless if a crash tore it. If it was damaged later, they may have been"
+                + " confirmed.",
+            pathOf(newest().sequence(), LIVE),
+            newest().end(),
+            torn == null ? "all machines" : new TreeSet<>(torn.lost()));
+      }
       newest().secureLastBlock();
     }
     var first = new LogBlock(new byte[Segment.PAGE_BYTES]);

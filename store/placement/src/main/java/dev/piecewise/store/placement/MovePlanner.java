@@ -110,12 +110,7 @@ final class MovePlanner {
 
   private static List<ReplicaGroup> withoutASpare(List<ReplicaGroup> groups, NodeLoads nodeLoads) {
     return groups.stream()
-        .filter(
-            replicaGroup ->
-                nodeLoads
-                    .forGroup(replicaGroup.id())
-                    .spareBesides(replicaGroup.members())
-                    .isEmpty())
+        .filter(replicaGroup -> nodeLoads.spareBesides(replicaGroup.members()).isEmpty())
         .toList();
   }
 
@@ -144,7 +139,6 @@ final class MovePlanner {
         .flatMap(
             replicaGroup ->
                 nodeLoads
-                    .forGroup(replicaGroup.id())
                     .mend(replicaGroup.members(), mayStay)
                     .filter(
                         to ->

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ class DescriptorsTest {
         new RespServerSettings(
             new InetSocketAddress(0),
             false,
-            Duration.ofHours(1),
             _ -> false,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>(),
