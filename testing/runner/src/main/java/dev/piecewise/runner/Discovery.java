@@ -17,10 +17,10 @@ record Discovery(Path root, Sandbox sandbox, Path scratch) {
 
   private record Listing(MavenModule module, Process process, Path list, Path log) {}
 
-  List<Case> all(int atOnce) throws IOException, InterruptedException {
+  List<Case> all(List<MavenModule> modules, int atOnce) throws IOException, InterruptedException {
     var cases = new ArrayList<Case>();
     var listings = new ArrayDeque<Listing>();
-    for (MavenModule module : MavenModule.allIn(root)) {
+    for (MavenModule module : modules) {
       if (listings.size() == atOnce) {
         cases.addAll(finish(listings.remove()));
       }
@@ -71,13 +71,11 @@ record Discovery(Path root, Sandbox sandbox, Path scratch) {
   /** The sources are a second witness, so that no fault in the listing can drop a class. */
   private static void requireEveryTestClass(MavenModule module, List<Found> found)
       throws IOException {
-    try (Stream<Path> files = Files.walk(module.folder().resolve("src/test/java"))) {
-      for (Path file : files.filter(it -> it.toString().endsWith("Test.java")).toList()) {
-        String name = file.getFileName().toString().replace(".java", "");
-        if (found.stream().noneMatch(test -> test.owner().equals(name))
-            && !Files.readString(file).contains("abstract class " + name)) {
-          throw new IOException("JUnit finds no test in " + file + ".");
-        }
+    for (Path source : module.testSources()) {
+      String name = MavenModule.classNameOf(source);
+      if (found.stream().noneMatch(test -> test.owner().equals(name))
+          && !Files.readString(source).contains("abstract class " + name)) {
+        throw new IOException("JUnit finds no test in " + source + ".");
       }
     }
   }

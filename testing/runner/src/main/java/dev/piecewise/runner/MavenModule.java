@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.platform.launcher.Launcher;
 
 /** A built module, and how to start a JVM that sees what its tests see under Maven. */
@@ -28,6 +29,17 @@ record MavenModule(Path root, String name) {
 
   Path folder() {
     return root.resolve(name);
+  }
+
+  /** Its source files whose names end in {@code Test.java}. */
+  List<Path> testSources() throws IOException {
+    try (Stream<Path> files = Files.walk(folder().resolve("src/test/java"))) {
+      return files.filter(file -> file.toString().endsWith("Test.java")).toList();
+    }
+  }
+
+  static String classNameOf(Path source) {
+    return source.getFileName().toString().replace(".java", "");
   }
 
   Path testClasses() {

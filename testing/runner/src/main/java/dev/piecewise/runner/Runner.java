@@ -79,10 +79,15 @@ public final class Runner implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Sandbox sandbox = Sandbox.probe();
     Machine machine = Machine.here(sandbox.isolates());
+    var selection = new Selection(names, exceptions, quick, alsoLong);
+    List<MavenModule> modules = MavenModule.allIn(root);
+    if (keepTimesOf == null) {
+      modules = selection.modulesToList(modules);
+    }
     List<Case> all;
     Path scratch = RunFolders.createScratch();
     try {
-      all = new Discovery(root, sandbox, scratch).all(machine.cores().size());
+      all = new Discovery(root, sandbox, scratch).all(modules, machine.cores().size());
     } finally {
       RunFolders.delete(scratch);
     }
@@ -94,7 +99,6 @@ public final class Runner implements Callable<Integer> {
       return 0;
     }
     var packer = new Packer(Needs.Rule.read(root.resolve("testing/runner/needs.txt")), times);
-    var selection = new Selection(names, exceptions, quick, alsoLong);
     List<Case> chosen = selection.from(all, packer);
     for (String name : names) {
       if (chosen.stream().noneMatch(test -> test.name().contains(name))) {
