@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** Finds all that there is to run: JUnit's tests, the checks of the sources, the known issues. */
 record Discovery(Path root, Sandbox sandbox, Path scratch) {

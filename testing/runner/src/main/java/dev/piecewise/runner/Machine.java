@@ -22,7 +22,8 @@ record Machine(List<Integer> cores, long mebibytes, boolean isolates) {
     List<Integer> cores = parseCores(field(Path.of("/proc/self/status"), "Cpus_allowed_list"));
     // A container's quota of CPU time can be less than its affinity.
     int usable = Math.min(cores.size(), Runtime.getRuntime().availableProcessors());
-    return new Machine(cores.subList(0, usable), Math.min(limit, freeMebibytes()) * 9 / 10, isolates);
+    return new Machine(
+        cores.subList(0, usable), Math.min(limit, freeMebibytes()) * 9 / 10, isolates);
   }
 
   static long freeMebibytes() throws IOException {

@@ -24,7 +24,8 @@ final class Omissions {
     }
     if (!sandbox.isolates()) {
       lines.add(
-          "Skipped for want of namespaces: the known issues. Tests that use ports run one at a time.");
+          "Skipped for want of namespaces: the known issues. Tests that use ports run one at a"
+              + " time.");
     }
     return lines;
   }

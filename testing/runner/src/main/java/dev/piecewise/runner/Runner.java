@@ -118,7 +118,10 @@ public final class Runner implements Callable<Integer> {
     report.say(plan(chosen, jobs, machine));
     Omissions.on(sandbox, root.resolve("testing/runner/programs.txt")).forEach(report::say);
     if (names.isEmpty()) {
-      report.say("Not selected: %d tests.%s".formatted(all.size() - chosen.size(), quick ? "" : " For a short run, give --quick."));
+      report.say(
+          "Not selected: %d tests.%s"
+              .formatted(
+                  all.size() - chosen.size(), quick ? "" : " For a short run, give --quick."));
     }
     report.say("Logs: " + folders.logs());
     new Run(root, folders, sandbox, report).all(machine, jobs);

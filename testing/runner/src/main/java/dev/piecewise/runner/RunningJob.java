@@ -127,7 +127,9 @@ final class RunningJob {
   void watch() {
     long kibibytes = 0;
     List<ProcessHandle> descendants = process.descendants().toList();
-    if (first() instanceof Case.Test && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores() && !slot.job().needs().batch()) {
+    if (first() instanceof Case.Test
+        && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores()
+        && !slot.job().needs().batch()) {
       starved |= starvation.isStarved(seconds(), StarvationDetector.threadsOf(descendants));
     }
     for (ProcessHandle child : descendants) {
@@ -192,7 +194,8 @@ final class RunningJob {
           outcomes.add(new Outcome(name, Verdict.FAILED, ending));
         }
         if (starved) {
-          outcomes.add(new Outcome(name, Verdict.STARVED, "Other programs kept it from its cores."));
+          outcomes.add(
+              new Outcome(name, Verdict.STARVED, "Other programs kept it from its cores."));
         }
         yield outcomes;
       }

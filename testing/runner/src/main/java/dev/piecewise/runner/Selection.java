@@ -20,11 +20,13 @@ record Selection(List<String> names, List<String> exceptions, boolean quick, boo
     return all.stream().filter(module -> names.isEmpty() || needed.contains(module)).toList();
   }
 
-  private static List<MavenModule> ownersOf(String start, List<MavenModule> all) throws IOException {
+  private static List<MavenModule> ownersOf(String start, List<MavenModule> all)
+      throws IOException {
     var owners = new ArrayList<MavenModule>();
     for (MavenModule module : all) {
       if (module.testSources().stream()
-          .anyMatch(source -> (module.name() + "/" + MavenModule.classNameOf(source)).contains(start))) {
+          .anyMatch(
+              source -> (module.name() + "/" + MavenModule.classNameOf(source)).contains(start))) {
         owners.add(module);
       }
     }

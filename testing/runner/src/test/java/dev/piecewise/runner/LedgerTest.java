@@ -23,9 +23,12 @@ class LedgerTest {
 
   @Test
   void aTestThatNeverEndsOrEndsTwiceOrWasNotListedFails() {
-    assertThat(end(ledger, first.found().id(), true, Status.PASSED)).containsExactly(Verdict.PASSED);
-    assertThat(end(ledger, first.found().id(), true, Status.PASSED)).containsExactly(Verdict.FAILED);
-    assertThat(end(ledger, "[class:B]/[method:m]", true, Status.PASSED)).containsExactly(Verdict.FAILED);
+    assertThat(end(ledger, first.found().id(), true, Status.PASSED))
+        .containsExactly(Verdict.PASSED);
+    assertThat(end(ledger, first.found().id(), true, Status.PASSED))
+        .containsExactly(Verdict.FAILED);
+    assertThat(end(ledger, "[class:B]/[method:m]", true, Status.PASSED))
+        .containsExactly(Verdict.FAILED);
     assertThat(end(ledger, "[class:A]", false, Status.PASSED)).isEmpty();
     assertThat(ledger.missing("")).extracting(Outcome::name).containsExactly(second.name());
   }
@@ -52,7 +55,8 @@ class LedgerTest {
 
   @Test
   void aCaseOfASplitMethodMustBeTheOneThatWasListed() {
-    var listed = new Case.Test(first.module(), new Found("[a]/[#1]", "A", "m", "other", false, false));
+    var listed =
+        new Case.Test(first.module(), new Found("[a]/[#1]", "A", "m", "other", false, false));
     assertThat(end(new Ledger(List.of(listed), Set.of("m/A.m")), "[a]/[#1]", true, Status.PASSED))
         .containsExactly(Verdict.FAILED);
   }

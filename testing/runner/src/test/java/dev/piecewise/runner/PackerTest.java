@@ -18,11 +18,14 @@ class PackerTest {
   static Case.Test test(String module, String owner, String method, boolean sharesState) {
     String id = "[class:%s]/[method:%s]".formatted(owner, method);
     return new Case.Test(
-        new MavenModule(Path.of("."), module), new Found(id, owner, method, "", sharesState, false));
+        new MavenModule(Path.of("."), module),
+        new Found(id, owner, method, "", sharesState, false));
   }
 
   private static List<Case> tests(String module, String owner, int count, boolean sharesState) {
-    return IntStream.range(0, count).<Case>mapToObj(i -> test(module, owner, "m" + i, sharesState)).toList();
+    return IntStream.range(0, count)
+        .<Case>mapToObj(i -> test(module, owner, "m" + i, sharesState))
+        .toList();
   }
 
   @Test

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the scheduler in simulated time, with a job for each line of the committed table. */
 class SchedulerTest {
-  private static final Path FOLDER = Path.of(System.getProperty("piecewise.root"), "testing/runner");
+  private static final Path FOLDER =
+      Path.of(System.getProperty("piecewise.root"), "testing/runner");
 
   private static List<Job> jobs() throws IOException {
     Times times = Times.read(FOLDER.resolve("times.txt"));
@@ -32,8 +33,15 @@ class SchedulerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "32, 112, true", "32, 20, true", "32, 112, false", "8, 28, true", "4, 14, true", "3, 8, true",
-    "2, 7, true", "2, 7, false", "1, 2, true"
+    "32, 112, true",
+    "32, 20, true",
+    "32, 112, false",
+    "8, 28, true",
+    "4, 14, true",
+    "3, 8, true",
+    "2, 7, true",
+    "2, 7, false",
+    "1, 2, true"
   })
   void everyJobRunsOnceAndNoneIsCrowded(int cores, int gibibytes, boolean isolates)
       throws IOException {
@@ -47,7 +55,10 @@ class SchedulerTest {
         running -> {
           if (!before.equals(new HashSet<>(running))) {
             assertUncrowded(running, machine);
-            running.stream().filter(it -> !before.contains(it)).map(Slot::job).forEach(started::add);
+            running.stream()
+                .filter(it -> !before.contains(it))
+                .map(Slot::job)
+                .forEach(started::add);
             before.clear();
             before.addAll(running);
           }
@@ -85,7 +96,8 @@ class SchedulerTest {
   }
 
   private static Job job(int cores, double seconds) {
-    return new Job(List.of(), new Needs(cores, cores, false, false, false), new Cost(seconds, 1, 1000));
+    return new Job(
+        List.of(), new Needs(cores, cores, false, false, false), new Cost(seconds, 1, 1000));
   }
 
   @Test

@@ -21,7 +21,10 @@ class StarvationDetectorTest {
     var detector = new StarvationDetector(3);
     assertThat(
             IntStream.rangeClosed(1, seconds)
-                .anyMatch(now -> detector.isStarved(now, Map.of("1", new Usage(running * now, waiting * now)))))
+                .anyMatch(
+                    now ->
+                        detector.isStarved(
+                            now, Map.of("1", new Usage(running * now, waiting * now)))))
         .as(what)
         .isEqualTo(starved);
   }

@@ -19,11 +19,13 @@ class OnRequestChecksTest {
   }
 
   private static Stream<DynamicTest> testsOf(Suite suite) {
-    Options options = Options.standard().traces(Path.of("target", "traces")).suite(suite.getClass());
+    Options options =
+        Options.standard().traces(Path.of("target", "traces")).suite(suite.getClass());
     return suite.checks().stream()
         .filter(check -> check.occasion() == Check.Occasion.ON_REQUEST && !check.isPrompt())
         .map(
             check ->
-                DynamicTest.dynamicTest(check.name(), () -> CheckTests.assertPasses(check, options)));
+                DynamicTest.dynamicTest(
+                    check.name(), () -> CheckTests.assertPasses(check, options)));
   }
 }
