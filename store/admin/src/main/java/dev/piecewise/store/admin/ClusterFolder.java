@@ -161,10 +161,10 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
 
   /**
    * Gives a witness to a cluster from before there were any. A cluster that has ever had one gets
-   * no blank one here, which would confirm any disk. A folder that names no witness is pointed to
+   * no blank one here, which would confirm any disk. A starting node whose folder names no witness is pointed to
    * this one, so that a backup from that time is judged like any other.
    */
-  void provideWitness(ClusterConfig config) throws IOException {
+  void provideWitness(ClusterConfig config, List<Integer> starting) throws IOException {
     List<Path> folders =
         IntStream.range(0, config.nodes().size())
             .mapToObj(this::data)
@@ -181,8 +181,8 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
         // It has records, so these folders are a backup.
       }
     }
-    for (Path data : folders) {
-      if (!WitnessLocation.isStoredIn(data)) {
+    for (Path data : starting.stream().map(this::data).toList()) {
+      if (folders.contains(data) && !WitnessLocation.isStoredIn(data)) {
         WitnessLocation.store(data, WITNESS);
       }
     }

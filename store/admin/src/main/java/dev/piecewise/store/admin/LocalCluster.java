@@ -261,9 +261,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     try {
       var wanted = new ArrayList<>(ids);
       List<Integer> silent = silentAmong(wanted);
-      int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
-      folder.provideWitness(config);
-      Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
+      List<Integer> absent = silent.stream().filter(id -> process(id).isEmpty()).toList();
+      folder.provideWitness(config, absent);
+      Heap heap = silent.isEmpty() ? null : heapFor(absent.size(), 0);
       while (!silent.isEmpty()) {
         for (int id : silent) {
           if (!keepStarting(id, heap, spawned)) {

@@ -135,13 +135,13 @@ class GrownClusterTest {
   private Backups foundAndGrow(SeparateNodes nodes, ClusterConfig grown) throws Exception {
     List<Integer> founders = grown.founders();
     founders.forEach(nodes::found);
-    startAll(nodes, founders);
+    nodes.restartAll();
     nodes.awaitAllUp();
     assertThat(nodes.call(0, "SET", "k", "old")).isEqualTo(new Reply.Status("OK"));
     nodes.killAll();
     var backups = new Backups(attic, nodes::data);
     backups.take(founders);
-    startAll(nodes, founders);
+    nodes.restartAll();
     nodes.awaitAllUp();
     nodes.describe(grown);
     for (int node = founders.size(); node < grown.nodes().size(); node++) {
@@ -157,18 +157,9 @@ class GrownClusterTest {
   private static void assertWaitWithoutTheWitness(SeparateNodes nodes, ClusterConfig old) throws Exception {
     nodes.describe(old);
     Scenes.unmount(nodes.witness());
-    startAll(nodes, old.ids());
-    for (int node : old.ids()) {
-      nodes.awaitLog(node, "serves clients");
-    }
+    nodes.restartAll();
     assertNeverAnswers(nodes.connect(0), "k");
     assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(old.ids());
     Scenes.mount(nodes.witness());
-  }
-
-  private static void startAll(SeparateNodes nodes, List<Integer> ids) throws IOException {
-    for (int node : ids) {
-      nodes.start(node);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.node.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
@@ -49,6 +50,29 @@ class OldFoldersTest {
   @Test
   void aRecoveredClusterServes() throws Exception {
     upgrade("recovered");
+  }
+
+  /** Nodes that are started one by one have no witness until they are given one. */
+  @Test
+  void realMachinesWaitForResumeAtTheirFirstStart() throws Exception {
+    OldFolder told = OldFolder.unpack(RELEASE.resolve("mid-transaction.zip.xz"), dir);
+    var folder = new ClusterFolder(dir.resolve("cluster"));
+    ClusterConfig before = folder.config().orElseThrow();
+    int port = Ports.freeFor(before.ids().size());
+    var members = before.ids().stream().map(id -> Ports.member(id, port, before.node(id).coordinatorOnly())).toList();
+    try (var nodes = new SeparateNodes(folder.path(), before.withNodes(members))) {
+      nodes.restartAll();
+      Scenes.assertNeverAnswers(nodes.connect(0), "account:0");
+      assertThat(nodes.status().ownerOf(0).diagnosis().cure()).contains("`resume`");
+
+      nodes.run(0, "resume").succeeds();
+      nodes.run(0, "witness", nodes.witness()).succeeds();
+      nodes.restartAll();
+      nodes.await("nothing is in doubt", () -> nodes.status().allHealthy() && nodes.status().inDoubt() == 0);
+      try (Client client = nodes.connect(0)) {
+        audit(client, told);
+      }
+    }
   }
 
   /** The restart reads what this build has written on top of the old rows. */

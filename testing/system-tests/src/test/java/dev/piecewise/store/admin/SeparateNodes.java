@@ -170,6 +170,17 @@ final class SeparateNodes implements AutoCloseable {
     }
   }
 
+  /** Kills all that run, starts every described node, and returns once they listen for clients. */
+  void restartAll() throws Exception {
+    killAll();
+    for (int node : config.ids()) {
+      start(node);
+    }
+    for (int node : config.ids()) {
+      awaitLog(node, "serves clients");
+    }
+  }
+
   void killAll() {
     List.copyOf(running.keySet()).forEach(this::kill);
   }

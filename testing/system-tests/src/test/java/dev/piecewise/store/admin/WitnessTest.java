@@ -78,12 +78,12 @@ class WitnessTest {
     var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();
     try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
       ALL.forEach(node -> nodes.foundWith("none", node).succeeds());
-      restartAll(nodes);
+      nodes.restartAll();
       assertThat(nodes.call(0, "SET", "k", "saved")).isEqualTo(new Reply.Status("OK"));
       assertThat(nodes.status().witness().state()).isEqualTo(WitnessStatus.State.NONE);
 
       for (int round = 0; round < 2; round++) {
-        restartAll(nodes);
+        nodes.restartAll();
         assertThat(nodesThat(Status.Node::waiting, nodes.status())).isEqualTo(ALL);
         assertThat(nodes.run(0, "resume", "--json").succeeds().json().get("resumed")).hasSize(3);
         assertThat(nodes.call(0, "GET", "k")).isEqualTo(new Reply.Bulk("saved"));
@@ -92,7 +92,7 @@ class WitnessTest {
       nodes.run(0, "witness", nodes.data(1).resolve("witness")).isRefused("go back with it");
       nodes.run(0, "witness", nodes.witness()).succeeds();
       nodes.run(0, "witness", nodes.witness()).succeeds();
-      restartAll(nodes);
+      nodes.restartAll();
       assertThat(nodes.call(0, "GET", "k")).isEqualTo(new Reply.Bulk("saved"));
     }
   }
@@ -171,16 +171,6 @@ class WitnessTest {
   private static void restartAll(TestCluster cluster) {
     cluster.killAll();
     ALL.forEach(cluster::start);
-  }
-
-  private static void restartAll(SeparateNodes nodes) throws Exception {
-    nodes.killAll();
-    for (int node : ALL) {
-      nodes.start(node);
-    }
-    for (int node : ALL) {
-      nodes.awaitLog(node, "serves clients");
-    }
   }
 
   private static Status awaitWaiting(TestCluster cluster) {
