@@ -161,8 +161,8 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
 
   /**
    * Gives a witness to a cluster from before there were any. A cluster that has ever had one gets
-   * no blank one here, which would confirm any disk. A starting node whose folder names no witness is pointed to
-   * this one, so that a backup from that time is judged like any other.
+   * no blank one here, which would confirm any disk. A starting node whose folder names no witness
+   * is pointed to this one, so that a backup from that time is judged like any other.
    */
   void provideWitness(ClusterConfig config, List<Integer> starting) throws IOException {
     List<Path> folders =

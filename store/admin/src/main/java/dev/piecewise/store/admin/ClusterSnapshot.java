@@ -329,7 +329,8 @@ public record ClusterSnapshot(
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
-      if (diagnosis.needsOperator(members.size()) && !conditions.containsValue(ReplicaCondition.DOWN)) {
+      if (diagnosis.needsOperator(members.size())
+          && !conditions.containsValue(ReplicaCondition.DOWN)) {
         diagnosis = diagnosis.afterStarting(config.ids().stream().filter(this::isSilent).toList());
       }
       boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);

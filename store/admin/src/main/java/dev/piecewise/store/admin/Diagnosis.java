@@ -106,7 +106,10 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     return silent.isEmpty()
         ? this
         : new Diagnosis(
-            causes, reason, "Start %s, to which it may have moved. If that does not help: %s".formatted(name(silent), cure));
+            causes,
+            reason,
+            "Start %s, to which it may have moved. If that does not help: %s"
+                .formatted(name(silent), cure));
   }
 
   /** Whether most of so many members are on disks that time alone will not make count. */

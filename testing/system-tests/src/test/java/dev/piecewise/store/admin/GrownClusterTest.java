@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.ClusterConfig;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -154,7 +153,8 @@ class GrownClusterTest {
   }
 
   /** Starts the old nodes while the witness is away, and in the end brings it back. */
-  private static void assertWaitWithoutTheWitness(SeparateNodes nodes, ClusterConfig old) throws Exception {
+  private static void assertWaitWithoutTheWitness(SeparateNodes nodes, ClusterConfig old)
+      throws Exception {
     nodes.describe(old);
     Scenes.unmount(nodes.witness());
     nodes.restartAll();

@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.concurrent.FutureTask;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
@@ -14,6 +13,7 @@ import dev.piecewise.cli.Verb;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

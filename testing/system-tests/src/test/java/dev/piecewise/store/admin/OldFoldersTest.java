@@ -1,12 +1,12 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.admin.OldFolder.Transfer;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -59,7 +59,10 @@ class OldFoldersTest {
     var folder = new ClusterFolder(dir.resolve("cluster"));
     ClusterConfig before = folder.config().orElseThrow();
     int port = Ports.freeFor(before.ids().size());
-    var members = before.ids().stream().map(id -> Ports.member(id, port, before.node(id).coordinatorOnly())).toList();
+    var members =
+        before.ids().stream()
+            .map(id -> Ports.member(id, port, before.node(id).coordinatorOnly()))
+            .toList();
     try (var nodes = new SeparateNodes(folder.path(), before.withNodes(members))) {
       nodes.restartAll();
       Scenes.assertNeverAnswers(nodes.connect(0), "account:0");
@@ -68,7 +71,9 @@ class OldFoldersTest {
       nodes.run(0, "resume").succeeds();
       nodes.run(0, "witness", nodes.witness()).succeeds();
       nodes.restartAll();
-      nodes.await("nothing is in doubt", () -> nodes.status().allHealthy() && nodes.status().inDoubt() == 0);
+      nodes.await(
+          "nothing is in doubt",
+          () -> nodes.status().allHealthy() && nodes.status().inDoubt() == 0);
       try (Client client = nodes.connect(0)) {
         audit(client, told);
       }

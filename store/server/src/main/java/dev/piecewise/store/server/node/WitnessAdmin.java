@@ -1,11 +1,11 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import java.io.IOException;
@@ -65,10 +65,16 @@ public final class WitnessAdmin {
     throw new IllegalArgumentException("WITNESS takes RESERVE, CHECK or RESUME");
   }
 
-  /** Blocks. The directory's leader meets the witness's problems each second, and others at their start. */
+  /**
+   * Blocks. The directory's leader meets the witness's problems each second, and others at their
+   * start.
+   */
   DiskReport report(NodeAgent.Status agent) {
     Optional<String> directoryProblem =
-        node.inspect(DirectoryProtocol.directoryAt(node.id()), PlacementDirectory.class, PlacementDirectory::witnessProblem)
+        node.inspect(
+                DirectoryProtocol.directoryAt(node.id()),
+                PlacementDirectory.class,
+                PlacementDirectory::witnessProblem)
             .exceptionally(_ -> Optional.empty())
             .join();
     return new DiskReport(
