@@ -11,7 +11,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) |
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
-| Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) |
+| Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Dated ids](dated-ids.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) |
@@ -32,7 +32,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B4 | [Removed nodes served from old disks](bug-04-removed-nodes-return.md) | Fixed |
 | B5 | [Anybody could end the cluster, or read its data](bug-05-open-doors.md) | Fixed |
 | B6 | [`recover` removed nodes that were alive](bug-06-recover-removes-live-nodes.md) | Fixed |
-| B7 | [A resend that moved its deadline ran twice](bug-07-moved-deadline.md) | Fixed as far as is possible |
+| B7 | [A resend that moved its deadline ran twice](bug-07-moved-deadline.md) | Fixed, by [dated ids](dated-ids.md) |
 | B8 | [A node that woke from a long pause applied a `TXN` again](bug-08-paused-node-runs-twice.md) | Fixed |
 | B9 | [A node whose clock was behind answered a committed `TXN` with `-ERR`](bug-09-slow-clock-refuses-a-resend.md) | Fixed |
 | B10 | [Bug 10: `--load` from a pipe founded an empty cluster](bug-10-load-from-a-pipe.md) | Fixed |

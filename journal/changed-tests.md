@@ -630,3 +630,16 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+## Dated ids
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and checks that wait for an id to be forgotten use dated ids: `ParticipantTest`, `ElectionsTest`, half of the ids of `WrongClockTest`, the participant's workloads and `coordinator.refines.ids` | They demand the same of them. Forgetting any other id is now the bug, which new tests refuse |
+| `ExactlyOnceMonitor` and `StableOutcomeMonitor` cover every id, and the models forget only dated ones. The check of a split's counts covers ids | Stricter |
+| `coordinator.refines.moved-deadline` and `.added-deadline` use a dated id. `.dropped-deadline` and `.undated-id` are new | The model no longer lets a resend with a new deadline run twice |
+| `participant.refines-shard.held-up-copy` sends plain prepares, and must reach a sweep that keeps the id | The same invariant, with no help from the sender |
+| The two tests of prepares that name a generation, and `aRenewalExpiresNoDeadline`, are deleted with their mechanisms. The other case of `RenewalRecordingTest` is in `ForgottenIdRecordingTest` | `anUndatedIdIsNeverForgotten` demands what they were for |
+| `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
+| The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
+| `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |

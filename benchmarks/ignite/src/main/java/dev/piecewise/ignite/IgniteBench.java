@@ -101,7 +101,7 @@ public final class IgniteBench implements Callable<Integer> {
       var addresses =
           Collections.nCopies(4, settings.doorAddresses()).stream().flatMap(List::stream).toList();
       var cluster = new Cluster(addresses, slot -> slot * SHARDS / Cluster.SLOTS);
-      var ledger = new Ledger(cluster, accounts, zipf, seed);
+      var ledger = new Ledger(cluster, accounts, zipf, seed, Duration.ofHours(1));
       progress("Opening %,d accounts...".formatted(accounts));
       ledger.openAccounts();
       var first = new Traffic(rates.getFirst(), warmUp, time, 1, connections);

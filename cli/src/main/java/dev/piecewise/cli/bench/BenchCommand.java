@@ -223,8 +223,7 @@ public final class BenchCommand implements Callable<Integer> {
     Ledger ledger =
         Exit.onBadInput(
             () -> {
-              Ledger.requireEnough(clusterSnapshot.atlas().config().retention());
-              return new Ledger(clusterSnapshot.forClients(), accounts, skew, chosenSeed);
+              return new Ledger(clusterSnapshot.forClients(), accounts, skew, chosenSeed, clusterSnapshot.atlas().config().retention());
             });
     if (reuse) {
       progress("Reading %,d accounts...".formatted(accounts));

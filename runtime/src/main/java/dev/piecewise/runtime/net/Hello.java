@@ -8,7 +8,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 /** Who is speaking, and to whom it thinks it speaks. */
 record Hello(String cluster, int from, int to) {
   /** Of the frames and the codec's layout. What records may change, the codec says. */
-  static final int FORMAT_VERSION = 6;
+  static final int FORMAT_VERSION = 7;
 
   /** A stranger cannot make a node buffer more than this. */
   static final int MAX_BYTES = 1024;

@@ -85,6 +85,10 @@ public final class TestCluster implements AutoCloseable {
     return cluster.folder().secretFile().read();
   }
 
+  public Duration retention() {
+    return cluster.config().retention();
+  }
+
   public Cluster forClients() {
     return cluster.survey().forClients();
   }

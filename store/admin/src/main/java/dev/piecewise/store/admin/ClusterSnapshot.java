@@ -198,7 +198,13 @@ public record ClusterSnapshot(
             ? ofDirectory.diagnosis().withUnconfirmedTopology()
             : ofDirectory.diagnosis(),
         inDoubt,
-        orphaned);
+        orphaned,
+        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum());
+  }
+
+  /** A deposed leader may report too. */
+  private static long permanentIdsOf(Map<Integer, Replica> replicas) {
+    return leaderAmong(replicas).map(node -> replicas.get(node).permanentIds()).orElse(0L);
   }
 
   private Status.Node node(int id, IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {

@@ -85,6 +85,10 @@ public final class StatusCommand implements Runnable {
       out.println(
           "    Cure: Run recover --accept-data-loss. It lists each outcome that it has to guess.");
     }
+    if (status.permanentIds() > 0) {
+      out.printf(
+          "Outcomes kept for ever, since their ids have no date: %d.%n", status.permanentIds());
+    }
     // Shards that have one diagnosis are listed together, and it is printed once.
     Map<Optional<Diagnosis>, List<Status.Shard>> alike =
         status.shards().stream()

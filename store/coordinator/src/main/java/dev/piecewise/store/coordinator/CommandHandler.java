@@ -26,11 +26,6 @@ interface CommandHandler {
   /** Takes the reply to the last question, and gives the answer unless there is more to ask. */
   Optional<CommandResult> learn(Shard.Reply reply);
 
-  /** Whether there is a limit to how long it may wait. */
-  default boolean mayGoStale() {
-    return false;
-  }
-
   /** Whether it has waited for too long to begin another round. */
   default boolean isStale(Context context) {
     return false;

@@ -112,7 +112,6 @@ public final class Coordinator implements Machine<Object> {
       case Shard.Counted counted -> requestScheduler.hear(counted.attempt(), reply, context);
       case Shard.Sealed(long below) -> attemptIdGenerator.sealed(below);
       case Shard.ClockHint(long millis) -> attemptIdGenerator.heardOfBirth(millis, context);
-      case Shard.GenerationHint(int shard, long generation) -> routingTable.aged(shard, generation);
       case Shard.Overloaded(int shard) -> routingTable.pause(shard);
       case Shard.Rerouted(ShardMap.Range route) -> adopt(routingTable.map().with(route), context);
       case Shard.Relocated(ShardMap.Owner owner) -> adopt(routingTable.map().with(owner), context);

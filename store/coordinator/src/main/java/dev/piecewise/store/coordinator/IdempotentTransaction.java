@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -18,9 +19,6 @@ import java.util.Optional;
  * answered only after a second attempt has put it on record: until then, a copy of the request
  * elsewhere may still commit. For the same reason {@code Expired} and {@code TooFar} are only ever
  * the word of the id's shard. The coordinator's own clock decides no more than when to ask for it.
- *
- * <p>A resend whose deadline is later than the one on record is answered only after it has put its
- * own there. Otherwise the id could be forgotten while the resend would still be accepted.
  */
 final class IdempotentTransaction implements CommandHandler {
   private final RunOnce transaction;
@@ -28,9 +26,6 @@ final class IdempotentTransaction implements CommandHandler {
 
   /** What the next claim would put on record. */
   private RecordedOutcome proposed;
-
-  /** Whether {@link #proposed} has been on record, so that only its deadline is new. */
-  private boolean renewing;
 
   /** Whether the last question asked for the deadline to expire. */
   private boolean late;
@@ -53,18 +48,21 @@ final class IdempotentTransaction implements CommandHandler {
     this.proposed =
         new RecordedOutcome(
             TransactionFingerprint.of(transaction.ops()),
-            transaction.untilMillis(),
+            transaction.deadlineMillis(),
             RecordedOutcome.COMMITTED);
   }
 
   @Override
   public RoundRequest ask(Context context) {
-    var idClaim = new IdClaim(transaction.id(), proposed, renewing);
-    long until = transaction.untilMillis();
-    if (!overruled && !renewing && until != RunOnce.NO_DEADLINE) {
+    var idClaim = new IdClaim(transaction.id(), proposed);
+    long until = proposed.untilMillis();
+    // A dated id is kept until its own deadline, even if the request expires sooner.
+    long furthest =
+        TransactionIds.isDated(transaction.id()) ? TransactionIds.deadlineOf(transaction.id()) : until;
+    if (!overruled && until != RunOnce.NO_DEADLINE) {
       long now = context.clockMillis();
       late = now > until;
-      early = now + retentionMillis < until;
+      early = !late && now + retentionMillis < furthest;
     } else {
       late = false;
       early = false;
@@ -74,24 +72,19 @@ final class IdempotentTransaction implements CommandHandler {
     }
     if (early) {
       // The deadline is near enough once the moment just before its retention time has expired.
-      RecordedOutcome probe = proposed.until(until - retentionMillis - 1);
+      RecordedOutcome probe = proposed.until(furthest - retentionMillis - 1);
       return new RoundRequest.Expire(new IdClaim(transaction.id(), probe));
     }
     if (wary) {
       return new RoundRequest.LookUp(idClaim);
     }
-    boolean runs = !renewing && proposed.declinedAt() == RecordedOutcome.COMMITTED;
+    boolean runs = proposed.declinedAt() == RecordedOutcome.COMMITTED;
     return new RoundRequest.Commit(Optional.of(idClaim), runs ? transaction.ops() : List.of());
   }
 
   @Override
-  public boolean mayGoStale() {
-    return transaction.staleAtMillis() != RunOnce.NEVER_STALE;
-  }
-
-  @Override
   public boolean isStale(Context context) {
-    return mayGoStale() && context.elapsedMillis() >= transaction.staleAtMillis();
+    return transaction.staleAtMillis() != RunOnce.NEVER_STALE && context.elapsedMillis() >= transaction.staleAtMillis();
   }
 
   @Override
@@ -122,22 +115,16 @@ final class IdempotentTransaction implements CommandHandler {
             new RecordedOutcome(proposed.fingerprint(), proposed.untilMillis(), declined.index());
         yield Optional.empty();
       }
-      case Vote.Known(RecordedOutcome known) -> meet(known);
+      case Vote.Known(RecordedOutcome known) -> Optional.of(meet(known));
       case Vote.Expired _ -> Optional.of(new CommandResult.Expired());
       case Vote.Refused _ -> Optional.empty();
     };
   }
 
-  private Optional<CommandResult> meet(RecordedOutcome known) {
-    if (!known.fingerprint().equals(proposed.fingerprint())) {
-      return Optional.of(new CommandResult.IdReused());
-    }
-    if (known.covers(transaction.untilMillis())) {
-      return Optional.of(answer(known));
-    }
-    proposed = known.until(transaction.untilMillis());
-    renewing = true;
-    return Optional.empty();
+  private CommandResult meet(RecordedOutcome known) {
+    return known.fingerprint().equals(proposed.fingerprint())
+        ? answer(known)
+        : new CommandResult.IdReused();
   }
 
   private static CommandResult answer(RecordedOutcome recordedOutcome) {

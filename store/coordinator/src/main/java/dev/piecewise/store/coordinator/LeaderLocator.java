@@ -30,9 +30,6 @@ final class LeaderLocator {
   /** While above 0, nothing new is sent. */
   private int pausedTicks;
 
-  /** The last that the shard has named, and not the highest: a recovered shard may go back. */
-  private long generation;
-
   /** Until when, in elapsed time, a batch may use this shard without a {@link QuorumCheck}. */
   private long quorumUntilMillis = Long.MIN_VALUE;
 
@@ -48,14 +45,6 @@ final class LeaderLocator {
 
   int leaderNode() {
     return leader.node();
-  }
-
-  void aged(long newGeneration) {
-    generation = newGeneration;
-  }
-
-  Shard.PrepareInGeneration date(Shard.Prepare prepare) {
-    return new Shard.PrepareInGeneration(prepare, generation);
   }
 
   void send(Shard.Request request, Context context) {

@@ -318,7 +318,7 @@ final class RequestScheduler {
       // A leader that has not even answered a probe is dead or far behind. Neither needs a copy.
       if (due && !leaderLocator.isSoughtFor(coordinatorSettings.quietTicks())) {
         context.mark("resent");
-        send(runningRequest, call, context);
+        send(call, context);
       }
     }
   }
@@ -348,7 +348,7 @@ final class RequestScheduler {
         LeaderLocator leaderLocator = routingTable.of(call.slot());
         if (leaderLocator.shard() == shard) {
           runningRequest.askedAtMillis = admission.nowMillis(context);
-          send(runningRequest, call, context);
+          send(call, context);
         }
       }
     }
@@ -434,20 +434,12 @@ final class RequestScheduler {
 
   private void send(RunningRequest runningRequest, List<ShardRound.Call> calls, Context context) {
     for (ShardRound.Call call : calls) {
-      send(runningRequest, call, context);
+      send(call, context);
     }
   }
 
-  /** A claim that is not stale now may be by the time that it arrives, so the shard must judge. */
-  private void send(RunningRequest runningRequest, ShardRound.Call call, Context context) {
-    LeaderLocator leaderLocator = routingTable.of(call.slot());
-    if (runningRequest.commandHandler.mayGoStale()
-        && call.request() instanceof Shard.Prepare prepare
-        && prepare.part().claim().isPresent()) {
-      leaderLocator.send(leaderLocator.date(prepare), context);
-    } else {
-      leaderLocator.send(call.request(), context);
-    }
+  private void send(ShardRound.Call call, Context context) {
+    routingTable.of(call.slot()).send(call.request(), context);
   }
 
   private void giveUp(RunningRequest runningRequest, boolean roundMayWrite, Context context) {

@@ -62,13 +62,6 @@ final class RoutingTable {
     watch(leaderLocator);
   }
 
-  void aged(int shard, long generation) {
-    LeaderLocator leaderLocator = byShard.get(shard);
-    if (leaderLocator != null) {
-      leaderLocator.aged(generation);
-    }
-  }
-
   void pause(int shard) {
     LeaderLocator leaderLocator = byShard.get(shard);
     if (leaderLocator != null) {

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -424,7 +425,6 @@ class CoordinatorTest {
     assertThat(rig.sent).hasSize(1);
   }
 
-  /** A resend names the shard's latest generation, so the shard would take it. */
   @ParameterizedTest
   @ValueSource(strings = {"a new leader", "a split", "silence"})
   void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
@@ -446,25 +446,18 @@ class CoordinatorTest {
         }
       }
     }
-    assertThat(rig.sent(Shard.PrepareInGeneration.class)).hasSize(1);
-    assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
+    assertThat(rig.sent(Shard.Prepare.class)).hasSize(1);
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
     refuseClaim();
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
   @Test
-  void aClaimNamesTheGenerationThatItsOwnShardLastToldOf() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(1_000));
-    rig.tell(new Shard.GenerationHint(0, 9));
-    rig.tell(new Shard.GenerationHint(0, 7));
-    rig.tell(new Shard.GenerationHint(1, 8));
-    refuseClaim();
-    Shard.Read lookup = rig.sent(Shard.Read.class).getLast();
-    rig.tell(new Shard.Voted(lookup.attempt(), lookup.part().slot(), new Vote.Yes(List.of())));
-    assertThat(rig.sent(Shard.PrepareInGeneration.class))
-        .map(Shard.PrepareInGeneration::generation)
-        .containsExactly(0L, 7L);
+  void aDatedIdIsTooFarOffHoweverSoonItsRequestExpires() {
+    Bytes id = TransactionIds.dated("{" + ON_FIRST.utf8() + "}", 9_999_999_999_999L);
+    rig.ask(new Command.RunOnce(id, 1_000, List.of(new Op.Add(ON_FIRST, 1))));
+    answerExpire(new Vote.Yes(List.of()));
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.TooFar.class);
   }
 
   /** As when a clock that was ahead is corrected just as its machine wakes. */
@@ -486,7 +479,7 @@ class CoordinatorTest {
   }
 
   private void refuseClaim() {
-    Shard.Prepare prepare = rig.sent(Shard.PrepareInGeneration.class).getLast().prepare();
+    Shard.Prepare prepare = rig.sent(Shard.Prepare.class).getLast();
     rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
   }
 

@@ -1,4 +1,6 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.VersionedValue;
@@ -17,7 +19,10 @@ final class Keyspace {
   private final SplitCheckpoint splitCheckpoint;
   private VoteEvaluator voteEvaluator;
   private ShardRow.LastLoss lastLoss = new ShardRow.LastLoss(0, 0);
-  private long keys;
+  private ShardRow.KeyCount count = ShardRow.KeyCount.ZERO;
+
+  /** How many outcomes of dated ids this leader has written. */
+  private long datedIdsWritten;
 
   /** Null unless a split is counting the keys that it copies. */
   private SplitCopy splitCopy;
@@ -40,7 +45,7 @@ final class Keyspace {
   }
 
   void recover(ShardRow.KeyCount keyCount) {
-    keys = keyCount.keys();
+    count = keyCount;
   }
 
   void recover(ShardRow.LastLoss loss) {
@@ -65,7 +70,15 @@ final class Keyspace {
   }
 
   long keys() {
-    return keys;
+    return count.keys();
+  }
+
+  ShardRow.KeyCount count() {
+    return count;
+  }
+
+  long datedIdsWritten() {
+    return datedIdsWritten;
   }
 
   void reportTo(SplitCopy counting) {
@@ -73,10 +86,10 @@ final class Keyspace {
   }
 
   /** Lets go of the keys that a child has counted as its own. */
-  void part(long keysGiven) {
+  void part(ShardRow.KeyCount given) {
     splitCopy = null;
-    keys -= keysGiven;
-    writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
+    count = count.minus(given);
+    writePipeline.put(RowKeys.CENSUS, count);
   }
 
   Vote vote(Subtransaction subtransaction) {
@@ -87,35 +100,40 @@ final class Keyspace {
   /** Makes the writes of a part on which {@code voter} said yes. */
   void commit(
       Subtransaction subtransaction, VoteEvaluator voter, Optional<PendingRequest> acrossShards) {
-    long keysBefore = keys;
+    ShardRow.KeyCount before = count;
     voter.writes(subtransaction, rowCache::cell).forEach(this::write);
-    if (keys != keysBefore) {
-      writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
-    }
     if (subtransaction.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
       Subtransaction.IdClaim idClaim = subtransaction.claim().get();
-      Bytes row = RowKeys.id(idClaim.id());
-      Optional<AttemptId> origin = acrossShards.map(pendingRequest -> pendingRequest.attemptId);
-      List<Integer> slots =
-          acrossShards.map(pendingRequest -> pendingRequest.slots).orElse(List.of());
-      if (rowCache.get(row) instanceof ShardRow.OutcomeRecord renewed) {
-        origin = renewed.attempt();
-        slots = renewed.slots();
-      }
-      rowCache.put(
-          row,
-          new ShardRow.OutcomeRecord(idClaim.outcome(), voteEvaluator.generation(), origin, slots));
+      write(
+          RowKeys.id(idClaim.id()),
+          new ShardRow.OutcomeRecord(
+              idClaim.outcome(),
+              voteEvaluator.generation(),
+              acrossShards.map(pendingRequest -> pendingRequest.attemptId),
+              acrossShards.map(pendingRequest -> pendingRequest.slots).orElse(List.of()),
+              !TransactionIds.isDated(idClaim.id())));
     }
+    logCountUnless(before);
+  }
+
+  /** Adds an undated id's outcome that the first release wrote to the count. */
+  void makePermanent(Bytes row, ShardRow.OutcomeRecord outcome) {
+    ShardRow.KeyCount before = count;
+    write(row, outcome.asPermanent());
+    logCountUnless(before);
   }
 
   void growOlder() {
     change(voteEvaluator.older());
   }
 
-  void forgetId(Bytes row, RecordedOutcome recordedOutcome) {
+  /** From now on, every resend of the id is refused by its deadline. */
+  void forgetId(Bytes row) {
+    Bytes id = RowKeys.keyIn(row);
+    Require.that(TransactionIds.isDated(id), "only a dated id is forgotten");
     rowCache.delete(row);
-    expire(recordedOutcome.untilMillis());
+    expire(TransactionIds.deadlineOf(id));
   }
 
   /** Refuses every new id with a deadline up to this one, for good. */
@@ -126,16 +144,33 @@ final class Keyspace {
   private void write(Bytes key, VersionedValue versionedValue) {
     Bytes row = RowKeys.data(key);
     int delta = (versionedValue.isPresent() ? 1 : 0) - (rowCache.cellIn(row).isPresent() ? 1 : 0);
-    keys += delta;
+    put(row, new ShardRow.Data(versionedValue), delta);
+    if (!versionedValue.isPresent()) {
+      writePipeline.put(RowKeys.deletion(key), new ShardRow.Tombstone(voteEvaluator.generation()));
+    }
+  }
+
+  private void write(Bytes row, ShardRow.OutcomeRecord outcome) {
+    boolean counted = rowCache.get(row) instanceof ShardRow.OutcomeRecord old && old.permanent();
+    put(row, outcome, outcome.permanent() && !counted ? 1 : 0);
+    datedIdsWritten += outcome.permanent() ? 0 : 1;
+  }
+
+  /** {@code delta} is what the row adds to the count. */
+  private void put(Bytes row, ShardRow value, int delta) {
     if (splitCopy != null && delta != 0) {
       splitCopy.expect(writePipeline.nextWrite(), row, delta);
     }
-    rowCache.put(row, new ShardRow.Data(versionedValue));
+    rowCache.put(row, value);
     if (delta != 0) {
+      count = count.plus(row, delta);
       splitCheckpoint.count(row, delta);
     }
-    if (!versionedValue.isPresent()) {
-      writePipeline.put(RowKeys.deletion(key), new ShardRow.Tombstone(voteEvaluator.generation()));
+  }
+
+  private void logCountUnless(ShardRow.KeyCount unchanged) {
+    if (!count.equals(unchanged)) {
+      writePipeline.put(RowKeys.CENSUS, count);
     }
   }
 

@@ -61,8 +61,9 @@ public final class Participant implements Machine<Object> {
    * @param orphaned those of them that another shard has forgotten. They stay until an operator's
    *     {@link Reconciliation}, unless this leader has been deposed
    * @param waiting the requests that wait for keys
+   * @param permanentIds the outcomes that are kept for ever
    */
-  public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting) {}
+  public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
@@ -96,7 +97,7 @@ public final class Participant implements Machine<Object> {
     cells.forEach(
         (key, versionedValue) -> rows.put(RowKeys.data(key), new ShardRow.Data(versionedValue)));
     long keys = cells.values().stream().filter(VersionedValue::isPresent).count();
-    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
+    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys, 0));
     return rows;
   }
 
@@ -108,7 +109,7 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return shardLeader == null ? new Status(false, 0, 0, 0, 0) : shardLeader.status();
+    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0) : shardLeader.status();
   }
 
   /** The slots for which it answers requests now, if any. */
@@ -311,8 +312,6 @@ public final class Participant implements Machine<Object> {
     return Optional.ofNullable(
         switch (message) {
           case Shard.Prepare prepare -> prepare.client();
-          case Shard.PrepareInGeneration prepareInGeneration ->
-              prepareInGeneration.prepare().client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
           case Shard.Expire expire -> expire.lookup().client();

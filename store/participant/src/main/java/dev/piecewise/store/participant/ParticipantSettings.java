@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param forgettingPeriod a vote is kept for three to five of these, and a coordinator's clock may
  *     lag by one before its attempts are refused
- * @param retention empty to keep ids, and the traces of deleted keys, for ever
+ * @param retention empty to keep dated ids, and the traces of deleted keys, for ever
  * @param upkeep empty if forgetting may simply wait for faults to end, as in most checks. With it,
  *     votes are deleted while a shard is out, and a split outlasts its leaders. Without it, three
  *     disks of 750 MiB were full after 417 MiB of traffic. It is on in production, and otherwise
@@ -110,7 +110,7 @@ public record ParticipantSettings(
 
   public static ParticipantSettings production(Duration retention) {
     Duration kept = retention.plus(longestWait(retention));
-    // A seal takes up to two and a half periods, and must stop old copies before their id goes.
+    // A seal takes up to two and a half periods, so that old attempts are over before their ids go.
     Duration forgettingPeriod = Collections.min(List.of(Duration.ofSeconds(5), kept.dividedBy(3)));
     return new ParticipantSettings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),

@@ -67,9 +67,6 @@ final class PendingRequest implements RowTask {
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
-  /** The only generation in which it may claim its id, if it names one. */
-  OptionalLong generation = OptionalLong.empty();
-
   private PendingRequest(
       AttemptId attemptId,
       Rank rank,
@@ -94,12 +91,6 @@ final class PendingRequest implements RowTask {
     var rank = new Rank(prepare.age(), prepare.attempt());
     return new PendingRequest(
         prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
-  }
-
-  static PendingRequest of(Shard.PrepareInGeneration prepareInGeneration) {
-    PendingRequest pendingRequest = of(prepareInGeneration.prepare());
-    pendingRequest.generation = OptionalLong.of(prepareInGeneration.generation());
-    return pendingRequest;
   }
 
   static PendingRequest of(Shard.Read read) {

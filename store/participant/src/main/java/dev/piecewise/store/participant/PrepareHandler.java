@@ -16,7 +16,6 @@ import java.util.TreeMap;
 
 /** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
 final class PrepareHandler {
-  private final int shard;
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
@@ -41,7 +40,6 @@ final class PrepareHandler {
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
-    shard = leaderState.shard;
     rowCache = leaderState.rowCache;
     writePipeline = leaderState.writePipeline;
     slotOwnership = leaderState.slotOwnership;
@@ -221,13 +219,6 @@ final class PrepareHandler {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
       return;
     }
-    if (isOutdated(pendingRequest)) {
-      context.mark("refused a claim of another generation");
-      writePipeline.sendOnceDurable(
-          pendingRequest.client, new Shard.GenerationHint(shard, keyspace.judge().generation()));
-      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
-      return;
-    }
     Vote vote = keyspace.vote(pendingRequest.subtransaction);
     if (pendingRequest.isRead()) {
       answerRead(pendingRequest, vote);
@@ -265,17 +256,6 @@ final class PrepareHandler {
       shardAdmission.finish(pendingRequest);
     }
     writePipeline.endOfStep(context);
-  }
-
-  /**
-   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
-   * that only as a generation begins, and nobody can name a generation before it has begun.
-   */
-  private boolean isOutdated(PendingRequest pendingRequest) {
-    VoteEvaluator voteEvaluator = keyspace.judge();
-    return voteEvaluator.mayForget(0)
-        && pendingRequest.generation.orElse(voteEvaluator.generation())
-            != voteEvaluator.generation();
   }
 
   /** Large results leave in their turn, since that is what paces {@link LargeValueLoader}. */

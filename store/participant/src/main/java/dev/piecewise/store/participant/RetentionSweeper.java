@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -13,13 +14,18 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Counts generations, and sweeps away the ids and deleted keys that have been kept long enough.
+ * Counts generations, and sweeps away the dated ids and deleted keys that have been kept long enough.
  *
  * <p>A generation is measured by a {@link SteppedTimer}. So neither a jump of the clock nor a
  * change of leader can make one short. The next leader goes on with the generation, and with the
  * sweep.
+ *
+ * <p>Undated ids are never forgotten, and may be very many. So once a sweep has found nothing else
+ * among the ids, later ones end before them, until a dated id is written. See journal/dated-ids.md.
  */
 final class RetentionSweeper {
+  private static final long UNKNOWN = -1;
+
   private final LeaderState leaderState;
   private final ClockQuorum clocks;
   private final ParticipantSettings.Retention retention;
@@ -33,6 +39,13 @@ final class RetentionSweeper {
   /** Where the sweep goes on, or null between sweeps. */
   private Bytes sweepFrom;
 
+  /**
+   * What {@link Keyspace#datedIdsWritten} was when a sweep of all ids began, if that has found
+   * only permanent ones so far. Otherwise {@link #UNKNOWN}.
+   */
+  private long onlyPermanentAt = UNKNOWN;
+
+  private Bytes sweepEnd = RowKeys.EXPIRING_TO;
   private boolean sweepDue;
   private boolean timerSet;
 
@@ -52,6 +65,7 @@ final class RetentionSweeper {
   /** A child reads its table again when the copy ends, and the row that it found may be gone. */
   void dropProgress() {
     timer.recover(0);
+    onlyPermanentAt = UNKNOWN;
   }
 
   /** The rows of a torn table may be of different generations. */
@@ -106,15 +120,28 @@ final class RetentionSweeper {
       sweepDue = false;
       sweepFrom = sweepStart;
       sweepStart = RowKeys.EXPIRING_FROM;
+      chooseSweepEnd();
       askForPage(context);
     }
+  }
+
+  private void chooseSweepEnd() {
+    long written = leaderState.keyspace.datedIdsWritten();
+    boolean fromTheStart = sweepFrom.equals(RowKeys.EXPIRING_FROM);
+    sweepEnd = fromTheStart && onlyPermanentAt == written ? RowKeys.IDS_FROM : RowKeys.EXPIRING_TO;
+    // A scan does not show what is yet to be committed.
+    boolean seesAll =
+        fromTheStart
+            && leaderState.writePipeline.uncommitted().stream()
+                .noneMatch(it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent());
+    onlyPermanentAt = seesAll ? written : UNKNOWN;
   }
 
   void askForPage(Context context) {
     context.send(
         context.self(Table.REPLICA),
         new Table.Scan(
-            leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, RowKeys.EXPIRING_TO, pageRows));
+            leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
   }
 
   /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */
@@ -124,9 +151,15 @@ final class RetentionSweeper {
     for (Disk.Row row : page) {
       if (row.value() instanceof ShardRow.Tombstone(long since) && voteEvaluator.mayForget(since)) {
         old.add(RowKeys.data(RowKeys.keyIn(row.key())));
-      } else if (row.value() instanceof ShardRow.OutcomeRecord id
-          && voteEvaluator.mayForget(id.generation())) {
-        old.add(row.key());
+      } else if (row.value() instanceof ShardRow.OutcomeRecord id) {
+        if (id.permanent()) {
+          context.mark("kept an id for ever");
+          continue;
+        }
+        onlyPermanentAt = UNKNOWN;
+        if (voteEvaluator.mayForget(id.generation())) {
+          old.add(row.key());
+        }
       }
     }
     sweepFrom = page.size() < pageRows ? null : RowKeys.after(page.getLast().key());
@@ -160,13 +193,16 @@ final class RetentionSweeper {
    * in one that lies far ahead, so the id is kept until most clocks have passed it.
    */
   private void expireId(Bytes row, ShardRow.OutcomeRecord id, Context context) {
-    long until = id.outcome().untilMillis();
-    if (!leaderState.keyspace.judge().mayForget(id.generation())) {
+    long until = TransactionIds.deadlineOf(RowKeys.keyIn(row));
+    if (id.permanent() || !leaderState.keyspace.judge().mayForget(id.generation())) {
       return;
     }
-    if (until == RecordedOutcome.NO_DEADLINE || clocks.hasPassed(until)) {
+    if (until == TransactionIds.NO_DEADLINE) {
+      context.mark("counted an id of an earlier release");
+      leaderState.keyspace.makePermanent(row, id);
+    } else if (clocks.hasPassed(until)) {
       context.mark("forgot an id");
-      leaderState.keyspace.forgetId(row, id.outcome());
+      leaderState.keyspace.forgetId(row);
     } else {
       context.mark("kept an id until its deadline");
     }

@@ -47,9 +47,10 @@ public final class RowKeys {
   /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
   static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS);
 
-  /** The range of rows that expire with age: deletions, then ids. */
+  /** The range of rows that may expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");
 
+  static final Bytes IDS_FROM = Bytes.of("f");
   static final Bytes EXPIRING_TO = Bytes.of("g");
   static final Bytes UNDECIDED_FROM = Bytes.of("u");
   static final Bytes UNDECIDED_TO = Bytes.of("v");

@@ -42,6 +42,6 @@ sealed interface RowTask
     }
   }
 
-  /** The sweep found these ids and deleted keys old enough to forget. */
+  /** The sweep found these ids and deleted keys old enough to forget, or to count. */
   record Expiry(List<Bytes> rows) implements RowTask {}
 }

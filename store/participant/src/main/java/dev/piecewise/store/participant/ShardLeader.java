@@ -163,14 +163,13 @@ final class ShardLeader {
         preparedTransactions.undecided().size(),
         preparedTransactions.inDoubt(),
         preparedTransactions.orphaned(),
-        prepareHandler.waiters());
+        prepareHandler.waiters(),
+ leaderState.keyspace.count().permanentIds());
   }
 
   void take(Shard.Request request, Context context) {
     switch (request) {
       case Shard.Prepare prepare -> admit(PendingRequest.of(prepare), context);
-      case Shard.PrepareInGeneration prepareInGeneration ->
-          admit(PendingRequest.of(prepareInGeneration), context);
       case Shard.Read read -> admit(PendingRequest.of(read), context);
       case Shard.Expire expire -> {
         if (leaderState.keyspace.judge().hasExpired(expire.untilMillis())) {

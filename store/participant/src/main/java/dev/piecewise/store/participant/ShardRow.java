@@ -55,10 +55,16 @@ public sealed interface ShardRow extends Table.Sized {
    *
    * @param attempt the one that committed, if it spanned shards; for an {@link OutcomeSearch}
    * @param slots those of all that attempt's parts, as in a {@link VoteRecord}
+   * @param permanent whether it is in the {@link KeyCount}, as every undated id's is. The first
+   *     release did not count them, so the {@link RetentionSweeper} adds those that it wrote
    */
   record OutcomeRecord(
-      RecordedOutcome outcome, long generation, Optional<AttemptId> attempt, List<Integer> slots)
+      RecordedOutcome outcome, long generation, Optional<AttemptId> attempt, List<Integer> slots, boolean permanent)
       implements ShardRow {
+    OutcomeRecord asPermanent() {
+      return new OutcomeRecord(outcome, generation, attempt, slots, true);
+    }
+
     boolean isFrom(AttemptId other) {
       return attempt.filter(other::equals).isPresent();
     }
@@ -190,8 +196,29 @@ public sealed interface ShardRow extends Table.Sized {
     }
   }
 
-  /** How many keys have a value. */
-  record KeyCount(long keys) implements ShardRow {}
+  /** How many keys have a value, and how many outcomes are kept for ever. */
+  record KeyCount(long keys, long permanentIds) implements ShardRow {
+    static final KeyCount ZERO = new KeyCount(0, 0);
+
+    /** After a row of data or of an id has come to count (1), or has ceased to (-1). */
+    KeyCount plus(Bytes row, int delta) {
+      return RowKeys.isId(row)
+          ? new KeyCount(keys, permanentIds + delta)
+          : new KeyCount(keys + delta, permanentIds);
+    }
+
+    KeyCount plus(Disk.Row row) {
+      boolean counts =
+          row.value() instanceof Data(VersionedValue cell)
+              ? cell.isPresent()
+              : row.value() instanceof OutcomeRecord id && id.permanent();
+      return counts ? plus(row.key(), 1) : this;
+    }
+
+    KeyCount minus(KeyCount other) {
+      return new KeyCount(keys - other.keys, permanentIds - other.permanentIds);
+    }
+  }
 
   /**
    * The slots that the shard owns. Without this row it has those of the founding map, if any.
@@ -231,12 +258,17 @@ public sealed interface ShardRow extends Table.Sized {
    * @param labels the parcel that the child last acknowledged, and those that were sent since
    * @param next the first row that the child may lack, apart from those that are marked
    * @param keys how many of the rows before that are keys with values
+   * @param permanentIds how many of them are permanent outcomes
    */
   record CopyProgress(
-      SlotRange slots, int child, List<SplitTransfer.ChunkId> labels, Bytes next, long keys)
+      SlotRange slots, int child, List<SplitTransfer.ChunkId> labels, Bytes next, long keys, long permanentIds)
       implements ShardRow {
     public CopyProgress {
       labels = List.copyOf(labels);
+    }
+
+    KeyCount count() {
+      return new KeyCount(keys, permanentIds);
     }
   }
 

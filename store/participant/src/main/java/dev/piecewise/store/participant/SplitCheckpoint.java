@@ -45,7 +45,7 @@ final class SplitCheckpoint {
 
   /** For a copy that has read nothing yet. */
   void place(SlotRange slots, int child, SplitTransfer.ChunkId first, SplitCopy splitCopy) {
-    log(new ShardRow.CopyProgress(slots, child, List.of(first), splitCopy.nextRow(), 0));
+    log(new ShardRow.CopyProgress(slots, child, List.of(first), splitCopy.nextRow(), 0, 0));
   }
 
   boolean isFor(SlotRange slots, int child, long epoch) {
@@ -60,10 +60,10 @@ final class SplitCheckpoint {
     return progress;
   }
 
-  /** Notes that the open write gives a key a value (1) or takes it away (-1). */
+  /** Notes that the open write makes a row count (1), or cease to (-1). */
   void count(Bytes row, int delta) {
     if (progress != null && RowKeys.isIn(rowsBefore(progress.next()), row)) {
-      log(progress.labels(), progress.next(), progress.keys() + delta);
+      log(progress.labels(), progress.next(), progress.count().plus(row, delta));
     }
   }
 
@@ -77,7 +77,7 @@ final class SplitCheckpoint {
   void onSent(SplitTransfer.ChunkId chunkId) {
     if (progress != null) {
       var labels = Stream.concat(progress.labels().stream(), Stream.of(chunkId)).toList();
-      log(labels, progress.next(), progress.keys());
+      log(labels, progress.next(), progress.count());
     }
   }
 
@@ -89,7 +89,7 @@ final class SplitCheckpoint {
       splitCopy.delivered().stream()
           .filter(row -> !changedAgain.contains(row))
           .forEach(row -> writePipeline.delete(RowKeys.markOf(row)));
-      log(List.of(chunkId), splitCopy.nextRow(), splitCopy.keysOnceWritten());
+      log(List.of(chunkId), splitCopy.nextRow(), splitCopy.countOnceWritten());
       idleBytes = 0;
     }
   }
@@ -131,8 +131,8 @@ final class SplitCheckpoint {
         .toList();
   }
 
-  private void log(List<SplitTransfer.ChunkId> labels, Bytes next, long keys) {
-    log(new ShardRow.CopyProgress(progress.slots(), progress.child(), labels, next, keys));
+  private void log(List<SplitTransfer.ChunkId> labels, Bytes next, ShardRow.KeyCount count) {
+    log(new ShardRow.CopyProgress(progress.slots(), progress.child(), labels, next, count.keys(), count.permanentIds()));
   }
 
   private void log(ShardRow.CopyProgress next) {

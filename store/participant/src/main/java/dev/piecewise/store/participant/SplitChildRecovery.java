@@ -29,7 +29,10 @@ final class SplitChildRecovery {
   /** Whether the shard owns those slots already. */
   private boolean mending;
 
-  private long keys;
+  private ShardRow.KeyCount count = ShardRow.KeyCount.ZERO;
+
+  /** Whether the keys have been counted, so that the ids are next. */
+  private boolean atIds;
 
   /** Null unless the body of this row is being read. */
   private Disk.Row outline;
@@ -56,6 +59,7 @@ final class SplitChildRecovery {
 
   private void count(SlotRange counted, Context context) {
     slots = counted;
+    atIds = false;
     scanFrom(RowKeys.dataFrom(ScanCursors.startOf(slots.first())), context);
   }
 
@@ -65,18 +69,23 @@ final class SplitChildRecovery {
       checkBody(rows, context);
       return false;
     }
+    if (rows.isEmpty() && !atIds) {
+      atIds = true;
+      scanFrom(RowKeys.idsIn(slots.first()).from(), context);
+      return false;
+    }
     if (rows.isEmpty()) {
       finish(context);
       return true;
     }
     for (Disk.Row row : rows) {
-      if (cellOf(row).isOutline()) {
+      if (!atIds && cellOf(row).isOutline()) {
         outline = row;
         List<Bytes> body = List.of(RowKeys.bodyOf(row.key()));
         ask(new Table.Read(leaderState.reign, ReadPurpose.ADOPTION.id(), body), context);
         return false;
       }
-      keys += cellOf(row).isPresent() ? 1 : 0;
+      count = count.plus(row);
     }
     scanFrom(RowKeys.after(rows.getLast().key()), context);
     return false;
@@ -86,7 +95,7 @@ final class SplitChildRecovery {
     if (!found.isEmpty()
         && ((ShardRow.LargeValue) found.getFirst().value()).value().length()
             == cellOf(outline).length()) {
-      keys++;
+      count = count.plus(outline);
     } else {
       leaderState.writePipeline.delete(outline.key());
       leaderState.writePipeline.delete(RowKeys.bodyOf(outline.key()));
@@ -104,7 +113,7 @@ final class SplitChildRecovery {
     } else {
       takeSlots(context);
     }
-    leaderState.writePipeline.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
+    leaderState.writePipeline.put(RowKeys.CENSUS, count);
     leaderState.writePipeline.flush(context);
     slots = null;
   }
@@ -121,7 +130,7 @@ final class SplitChildRecovery {
   }
 
   private void scanFrom(Bytes row, Context context) {
-    Bytes end = RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
+    Bytes end = atIds ? RowKeys.idsIn(slots.last()).to() : RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
     ask(new Table.Scan(leaderState.reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
   }
 

@@ -34,7 +34,7 @@ final class SplitCopy {
    */
   private final SequencedMap<Bytes, Disk.Change> backlog = new LinkedHashMap<>();
 
-  /** The keys that come or go in writes that the table has yet to acknowledge. */
+  /** The keys and permanent ids that come or go in writes that the table has yet to acknowledge. */
   private final Deque<Turnover> turnover = new ArrayDeque<>();
 
   /** The marked rows that are to be read next. */
@@ -47,8 +47,8 @@ final class SplitCopy {
   private int chases;
   private boolean resumed;
 
-  /** How many of the rows that have been read are now keys with values. */
-  private long keys;
+  /** Of the rows that have been read, as they are now. */
+  private ShardRow.KeyCount count = ShardRow.KeyCount.ZERO;
 
   private record Turnover(long write, Bytes row, int delta) {}
 
@@ -63,7 +63,7 @@ final class SplitCopy {
    * which the child drops whatever it has beyond, and the votes that are forgotten by now.
    */
   List<Disk.Change> resume(ShardRow.CopyProgress progress, long forgottenBelow) {
-    keys = progress.keys();
+    count = progress.count();
     resumed = true;
     unread.add(RowKeys.MARKS);
     while (unread.getFirst().to().compareTo(progress.next()) <= 0) {
@@ -90,12 +90,20 @@ final class SplitCopy {
     return carried.stream().filter(row -> !backlog.containsKey(row)).toList();
   }
 
-  long keys() {
-    return keys;
+  ShardRow.KeyCount count() {
+    return count;
   }
 
-  long keysOnceWritten() {
-    return keys + turnover.stream().filter(it -> hasRead(it.row())).mapToInt(Turnover::delta).sum();
+  ShardRow.KeyCount countOnceWritten() {
+    ShardRow.KeyCount later = count;
+    for (Turnover coming : turnover) {
+      later = after(coming, later);
+    }
+    return later;
+  }
+
+  private ShardRow.KeyCount after(Turnover change, ShardRow.KeyCount before) {
+    return hasRead(change.row()) ? before.plus(change.row(), change.delta()) : before;
   }
 
   boolean isRead() {
@@ -153,11 +161,7 @@ final class SplitCopy {
     for (Disk.Row row : page) {
       changes.add(new Disk.Put(row.key(), row.value()));
       bytes += SizeEstimates.of(row.key(), row.value());
-      keys +=
-          row.value() instanceof ShardRow.Data(VersionedValue versionedValue)
-                  && versionedValue.isPresent()
-              ? 1
-              : 0;
+      count = count.plus(row);
     }
     RowKeys.Range range = unread.removeFirst();
     if (page.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
@@ -172,7 +176,7 @@ final class SplitCopy {
     return takeChanges();
   }
 
-  /** Notes that a write will give a key a value (1) or take it away (-1). */
+  /** Notes that a write will make a row count (1), or cease to (-1). */
   void expect(long write, Bytes row, int delta) {
     if (covers(row)) {
       turnover.add(new Turnover(write, row, delta));
@@ -183,8 +187,7 @@ final class SplitCopy {
   void written(long write, Collection<Disk.Change> changes) {
     changes.forEach(this::follow);
     while (!turnover.isEmpty() && turnover.getFirst().write() <= write) {
-      Turnover key = turnover.removeFirst();
-      keys += hasRead(key.row()) ? key.delta() : 0;
+      count = after(turnover.removeFirst(), count);
     }
   }
 

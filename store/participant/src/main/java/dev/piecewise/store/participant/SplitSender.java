@@ -92,7 +92,7 @@ final class SplitSender {
   }
 
   long keysCopied() {
-    return splitCopy == null ? 0 : splitCopy.keys();
+    return splitCopy == null ? 0 : splitCopy.count().keys();
   }
 
   /** Whether the copy cannot keep up, so that new writes should be turned away for now. */
@@ -346,7 +346,7 @@ final class SplitSender {
     partialVoteCollector.share();
     context.mark("gave slots up");
     var changes = new ArrayList<>(splitCopy.finish(leaderState.writePipeline.uncommitted()));
-    changes.add(new Disk.Put(RowKeys.CENSUS, new ShardRow.KeyCount(splitCopy.keys())));
+    changes.add(new Disk.Put(RowKeys.CENSUS, splitCopy.count()));
     changes.add(new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(slots)));
     if (isTransferring()) {
       // An earlier child may have served these slots, and its writes are gone.
@@ -354,7 +354,7 @@ final class SplitSender {
           new Disk.Put(
               RowKeys.LAST_LOSS, new ShardRow.LastLoss(splitChunkSender.label().epoch(), 0)));
     }
-    leaderState.keyspace.part(isTransferring() ? 0 : splitCopy.keys());
+    leaderState.keyspace.part(isTransferring() ? ShardRow.KeyCount.ZERO : splitCopy.count());
     splitCopy = null;
     leaderState.slotOwnership.give(
         new ShardMap.Range(slots, splitChunkSender.child(), splitChunkSender.label().epoch()));

@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,23 +37,23 @@ class ElectionsTest {
     electEvery(reignMillis);
     for (int count = 0; count < 8; count++) {
       store.simulation.runFor(Duration.ofMillis(37_013));
-      claim(ID);
+      Bytes row = claimADatedId();
       store.simulation.runFor(KEPT);
-      assertThat(table.rows).containsKey(RowKeys.id(ID));
+      assertThat(table.rows).containsKey(row);
       store.simulation.runFor(KEPT);
-      assertThat(table.rows).doesNotContainKey(RowKeys.id(ID));
+      assertThat(table.rows).doesNotContainKey(row);
     }
   }
 
   @Test
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
-    claim(ID);
-    var young = new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of());
+    Bytes row = claimADatedId();
+    var young = new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false);
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);
     store.simulation.runFor(KEPT.multipliedBy(2));
-    assertThat(table.rows.containsKey(RowKeys.id(ID))).isFalse();
+    assertThat(table.rows.containsKey(row)).isFalse();
   }
 
   @Test
@@ -95,8 +96,14 @@ class ElectionsTest {
     assertThat(child.rows.get(RowKeys.GENERATION)).isEqualTo(table.rows.get(RowKeys.GENERATION));
   }
 
-  private void claim(Bytes id) {
-    store.run(new Subtransaction(Optional.of(new Subtransaction.IdClaim(id, OUTCOME)), List.of()));
+  /** Returns its row. The deadline is near, so that only the retention time keeps the id. */
+  private Bytes claimADatedId() {
+    long deadline = store.simulation.nowMicros() / 1_000 + 10_000;
+    Bytes id = TransactionIds.dated("{b}", deadline);
+    var claim = new Subtransaction.IdClaim(id, OUTCOME.until(deadline));
+    store.run(new Subtransaction(Optional.of(claim), List.of()));
+    assertThat(table.rows).containsKey(RowKeys.id(id));
+    return RowKeys.id(id);
   }
 
   private void electEvery(int millis) {

@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,25 +26,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ParticipantTest {
   private static final Duration RETENTION = Duration.ofHours(1);
   private static final Bytes KEY = Bytes.of("b");
+  private static final Bytes DATED = TransactionIds.dated("{b}", Duration.ofMinutes(20).toMillis());
+  private static final RecordedOutcome NO_DEADLINE = new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
   private static final Bytes KEY_ELSEWHERE = Bytes.of("a");
 
   @Test
-  void anIdIsKeptForTheRetentionTimeAndThenItsDeadlineExpires() {
+  void aDatedIdIsKeptForTheRetentionTimeAndThenItsDeadlineExpires() {
     SimulatedStore store = store(1);
     var recordedOutcome =
         new RecordedOutcome(
             Bytes.EMPTY, Duration.ofMinutes(20).toMillis(), RecordedOutcome.COMMITTED);
     store.simulation.runFor(Duration.ofMinutes(14));
-    assertThat(store.run(claim(KEY, recordedOutcome))).isInstanceOf(Vote.Yes.class);
+    assertThat(store.run(claim(DATED, recordedOutcome))).isInstanceOf(Vote.Yes.class);
 
     store.simulation.runFor(RETENTION.plus(ParticipantSettings.longestWait(RETENTION)));
-    assertThat(store.run(claim(KEY, recordedOutcome))).isEqualTo(new Vote.Known(recordedOutcome));
+    assertThat(store.run(claim(DATED, recordedOutcome))).isEqualTo(new Vote.Known(recordedOutcome));
 
     store.simulation.runFor(RETENTION.dividedBy(4));
-    assertThat(store.run(claim(KEY, recordedOutcome))).isEqualTo(new Vote.Expired());
+    assertThat(store.run(claim(DATED, recordedOutcome))).isEqualTo(new Vote.Expired());
   }
 
-  /** Or a copy that was on its way when its node was paused would run again. */
   @ParameterizedTest
   @ValueSource(ints = {1, 4, 7, 11})
   void anIdIsNotForgottenBeforeTheStampsOfItsTimeAreSealed(int retentionSeconds) {
@@ -54,52 +56,61 @@ class ParticipantTest {
     // The timer of the seal is running already, so this id has to wait for the next one.
     store.run(new Op.Add(KEY, 1));
     store.simulation.runFor(Duration.ofSeconds(1));
-    store.run(
-        claim(
-            KEY,
-            new RecordedOutcome(
-                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED)));
+    Bytes id = TransactionIds.dated("{b}", 1_500);
+    store.run(claim(id, NO_DEADLINE.until(1_500)));
     long votedBelow = ((ShardRow.Watermarks) rows.get(RowKeys.WATERMARKS)).votedBelow();
-    for (int step = 0; step < 300 && rows.containsKey(RowKeys.id(KEY)); step++) {
+    for (int step = 0; step < 300 && rows.containsKey(RowKeys.id(id)); step++) {
       store.simulation.runFor(Duration.ofMillis(100));
     }
-    assertThat(rows).doesNotContainKey(RowKeys.id(KEY));
+    assertThat(rows).doesNotContainKey(RowKeys.id(id));
     assertThat(((ShardRow.Watermarks) rows.get(RowKeys.WATERMARKS)).sealedBelow())
         .isEqualTo(votedBelow);
   }
 
   @Test
-  void aClaimThatWasHeldUpUntilItsIdWasForgottenIsRefused() {
+  void anUndatedIdIsNeverForgotten() {
     SimulatedStore store = store(1);
-    Subtransaction claim =
-        claim(
-            KEY,
-            new RecordedOutcome(
-                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED));
-    store.simulation.runFor(Duration.ofMinutes(20));
-    assertThat(store.runDated(claim, 0)).as("before any id can go").isInstanceOf(Vote.Yes.class);
+    Subtransaction plain = claim(KEY, NO_DEADLINE);
+    Subtransaction timed = claim(KEY_ELSEWHERE, NO_DEADLINE.until(1_000));
+    assertThat(List.of(store.run(plain), store.run(timed))).hasOnlyElementsOfType(Vote.Yes.class);
 
-    // The last generation in which the id is kept.
-    store.simulation.runFor(RETENTION.plus(ParticipantSettings.longestWait(RETENTION)));
-    long sentIn = 1 + ParticipantSettings.GENERATIONS_KEPT;
-    assertThat(store.runDated(claim, sentIn)).isInstanceOf(Vote.Known.class);
-
-    store.simulation.runFor(RETENTION.dividedBy(4));
-    assertThat(store.tables.getFirst().rows).doesNotContainKey(RowKeys.id(KEY));
-    assertThat(store.runDated(claim, sentIn)).isEqualTo(Vote.Refused.CONFLICT);
-    assertThat(store.otherReplies).contains(new Shard.GenerationHint(0, sentIn + 1));
-    assertThat(store.runDated(claim, sentIn + 1)).isInstanceOf(Vote.Yes.class);
+    store.simulation.runFor(RETENTION.multipliedBy(4));
+    assertThat(store.run(plain)).isEqualTo(new Vote.Known(NO_DEADLINE));
+    assertThat(store.run(claim(KEY_ELSEWHERE, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE.until(1_000)));
+    assertThat(store.tables.getFirst().rows).containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 2));
   }
 
   @Test
-  void votesIdsAndDeletedKeysLeaveNothingBehind() {
+  void anUndatedIdOfTheFirstReleaseIsKeptAndComesToBeCounted() {
     SimulatedStore store = store(1);
+    var rows = store.tables.getFirst().rows;
+    rows.put(RowKeys.id(KEY), new ShardRow.OutcomeRecord(NO_DEADLINE, 0, Optional.empty(), List.of(), false));
+
+    store.simulation.runFor(RETENTION.multipliedBy(4));
+    assertThat(store.run(claim(KEY, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE));
+    assertThat(rows).containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 1));
+  }
+
+  @Test
+  void sweepsPassOverTheIdsOnlyWhileAllArePermanent() {
+    SimulatedStore store = store(1);
+    keys(600).forEach(id -> store.run(claim(id, NO_DEADLINE)));
+    store.simulation.runFor(RETENTION.multipliedBy(4));
+    assertThat(store.simulation.marked("kept an id for ever")).as("ids that were looked at").isEqualTo(600);
+
+    long deadline = RETENTION.multipliedBy(5).toMillis();
+    Bytes id = TransactionIds.dated("late", deadline);
+    assertThat(store.run(claim(id, NO_DEADLINE.until(deadline)))).isInstanceOf(Vote.Yes.class);
+    store.simulation.runFor(RETENTION.multipliedBy(2));
+    assertThat(store.tables.getFirst().rows).doesNotContainKey(RowKeys.id(id));
+  }
+
+  @Test
+  void votesDatedIdsAndDeletedKeysLeaveNothingBehind() {
+    SimulatedStore store = store(1);
+    long deadline = RETENTION.toMillis();
     for (Bytes key : keys(600)) {
-      store.run(
-          claim(
-              key,
-              new RecordedOutcome(
-                  Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED)));
+      store.run(claim(TransactionIds.dated(key.utf8(), deadline), NO_DEADLINE.until(deadline)));
       store.run(new Op.Set(key, key), new Op.Delete(key));
     }
     store.simulation.runFor(RETENTION.multipliedBy(2));

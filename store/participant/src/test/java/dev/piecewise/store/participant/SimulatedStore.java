@@ -52,7 +52,6 @@ final class SimulatedStore implements Machine<Object> {
   private Ref<Resharding.Order> splitter;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<AttemptId, Try> tries = new LinkedHashMap<>();
-  private final Map<AttemptId, Consumer<Vote>> dated = new HashMap<>();
   private long attempts;
   private long lagMillis;
 
@@ -167,23 +166,6 @@ final class SimulatedStore implements Machine<Object> {
     return run(Subtransaction.of(ops));
   }
 
-  /** Delivers a dated part once, under a stamp that no seal has reached, and waits for its vote. */
-  Vote runDated(Subtransaction subtransaction, long generation) {
-    var votes = new ArrayList<Vote>();
-    var attemptId = new AttemptId(nextAttempt().stamp() + 100, 0, attempts++);
-    var prepare =
-        new Shard.Prepare(
-            attemptId,
-            new TransactionAge(0, 0),
-            List.of(subtransaction.slot()),
-            subtransaction,
-            SELF);
-    dated.put(attemptId, votes::add);
-    send(subtransaction.slot(), new Shard.PrepareInGeneration(prepare, generation));
-    simulation.runFor(Duration.ofMillis(10));
-    return votes.getFirst();
-  }
-
   /** Who the first shard says that its leader is. */
   int probe() {
     send(0, new Shard.Probe(SELF));
@@ -205,8 +187,6 @@ final class SimulatedStore implements Machine<Object> {
   public void receive(Object reply, Context context) {
     switch (reply) {
       case Shard.VotedWithPosition it -> receive(it.voted(), context);
-      case Shard.Voted voted when dated.containsKey(voted.attempt()) ->
-          dated.remove(voted.attempt()).accept(voted.vote());
       case Shard.Voted(AttemptId attemptId, int slot, Vote vote) -> heard(attemptId, slot, vote);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
       case Shard.ClockHint(long millis) ->

@@ -174,7 +174,7 @@ class SplitCheckpointTest {
                       row instanceof ShardRow.Data(VersionedValue versionedValue)
                           && versionedValue.isPresent())
               .count();
-      assertThat(table.rows.get(RowKeys.CENSUS)).isEqualTo(new ShardRow.KeyCount(keys));
+      assertThat(table.rows.get(RowKeys.CENSUS)).isEqualTo(new ShardRow.KeyCount(keys, 0));
     }
     assertNoBookmark();
   }

@@ -98,7 +98,12 @@ final class BankClient implements ClientBehaviour {
   }
 
   private List<String> newTransfer() {
-    return transfer(names.newId());
+    return transfer(random.nextInt(4) == 0 ? names.newDatedId(nearDeadline()) : names.newId());
+  }
+
+  /** Soon enough that many a resend comes too late. */
+  private long nearDeadline() {
+    return System.currentTimeMillis() + random.nextInt(LONGEST_UNTIL_MILLIS);
   }
 
   private List<String> transfer(String id) {
@@ -108,9 +113,7 @@ final class BankClient implements ClientBehaviour {
     int amount = random.nextInt(1, LARGEST_AMOUNT + 1);
     var words = new ArrayList<>(List.of("TXN", id));
     if (random.nextInt(4) == 0) {
-      // Soon enough that many a resend comes too late.
-      long until = System.currentTimeMillis() + random.nextInt(LONGEST_UNTIL_MILLIS);
-      words.addAll(List.of("UNTIL", Long.toString(until)));
+      words.addAll(List.of("UNTIL", Long.toString(nearDeadline())));
     }
     words.addAll(List.of("ADDMIN", names.accounts().get(from), Integer.toString(-amount), "0"));
     words.addAll(List.of("ADD", names.accounts().get(to), Integer.toString(amount)));

@@ -1,4 +1,5 @@
 package dev.piecewise.audit.history;
+import java.util.regex.Pattern;
 
 import static java.util.stream.Collectors.joining;
 
@@ -17,6 +18,8 @@ public record Exchange(
     long answeredNanos,
     List<String> command,
     Reply reply) {
+  private static final Pattern DATED = Pattern.compile("@\\d{13}$");
+
   public static final long NEVER = Long.MAX_VALUE;
 
   public String verb() {
@@ -36,6 +39,16 @@ public record Exchange(
   /** A whole MULTI is one operation, for which its EXEC stands. */
   public boolean isOperation() {
     return !says("QUEUED") && !verb().equals("MULTI") && !verb().equals("UNWATCH");
+  }
+
+  /** Whether it is a TXN or TXN.STATUS whose id ends in its deadline, and so may be forgotten. */
+  public boolean hasDatedId() {
+    return verb().startsWith("TXN") && DATED.matcher(command.get(1)).find();
+  }
+
+  /** Whether it says that a dated id is not on record. */
+  public boolean missesDatedId() {
+    return hasDatedId() && (says("UNKNOWN") || says("EXPIRED"));
   }
 
   /** Whether it had no effect and never will. Only the word that fits its verb says so. */

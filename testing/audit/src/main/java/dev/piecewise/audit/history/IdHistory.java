@@ -162,10 +162,10 @@ final class IdHistory {
   }
 
   /**
-   * Refused for its UNTIL, which has passed or, by a clock that has jumped back, is too far off.
+   * Refused for its deadline, which has passed or, by a clock that has jumped back, is too far off.
    */
   private static boolean isUntimely(Exchange exchange) {
-    return exchange.command().contains("UNTIL")
+    return isRequest(exchange) && (exchange.command().contains("UNTIL") || exchange.hasDatedId())
         && (exchange.says("EXPIRED") || exchange.says("ERR UNTIL"));
   }
 

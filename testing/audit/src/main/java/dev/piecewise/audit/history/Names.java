@@ -1,4 +1,6 @@
 package dev.piecewise.audit.history;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,9 @@ final class Names {
 
   /** Number 0 opens the accounts. */
   private final AtomicLong ids = new AtomicLong(1);
+
+  /** Those of the ids that are dated, by number. */
+  private final Map<Long, Long> deadlines = new ConcurrentHashMap<>();
 
   private final AtomicLong quietLists = new AtomicLong();
   private final AtomicLong slates = new AtomicLong(1);
@@ -60,7 +65,8 @@ final class Names {
   }
 
   String id(long number) {
-    return prefix + "t" + number;
+    Long deadline = deadlines.get(number);
+    return prefix + "t" + number + (deadline == null ? "" : "@" + deadline);
   }
 
   String newElement() {
@@ -69,6 +75,12 @@ final class Names {
 
   String newId() {
     return id(ids.getAndIncrement());
+  }
+
+  String newDatedId(long deadlineMillis) {
+    long number = ids.getAndIncrement();
+    deadlines.put(number, deadlineMillis);
+    return id(number);
   }
 
   long idCount() {

@@ -71,13 +71,13 @@ final class Audit {
    * Sends again each transfer whose outcome nobody heard. Asking for its status would not do: a
    * copy might still be on its way. One that was answered is never sent again, since that would
    * repair the very loss that the audit is looking for. Nor is one that has a journal entry: it has
-   * committed, and would do so again if its id has been forgotten since.
+   * committed, though its id may have been forgotten since. Any other that has expired never ran.
    */
   private long settle() throws IOException, InterruptedException {
     BitSet unanswered = outcomes.unanswered();
     sweep.read(
         unanswered,
-        number -> Transfer.journalKey(transferGenerator.id(number)),
+        number -> Transfer.journalKey(transferGenerator.name(number)),
         (number, entry) -> {
           if (!(entry instanceof Reply.Nil)) {
             outcomes.record(number, Outcomes.COMMITTED);
@@ -85,7 +85,7 @@ final class Audit {
         });
     sweep.visit(
         outcomes.unanswered(),
-        transferGenerator::id,
+        transferGenerator::name,
         (numbers, retryingClient) -> {
           for (int number : numbers) {
             outcomes.record(
@@ -117,7 +117,7 @@ final class Audit {
   private void checkJournal(BitSet committed) throws IOException, InterruptedException {
     sweep.read(
         Sweep.upTo(outcomes.offered()),
-        number -> Transfer.journalKey(transferGenerator.id(number)),
+        number -> Transfer.journalKey(transferGenerator.name(number)),
         (number, found) -> {
           Reply due =
               committed.get(number)
@@ -127,7 +127,7 @@ final class Audit {
             findings.add(
                 "transfer %s %s, but its journal entry is %s"
                     .formatted(
-                        transferGenerator.id(number),
+                        transferGenerator.name(number),
                         committed.get(number) ? "committed" : "did not commit",
                         found));
           }

@@ -36,14 +36,15 @@ public final class Ledger {
   private final SplittableRandom arrivals;
   private final long[] opening;
 
-  /** The seed fixes the ranking of accounts, their opening balances and the transfers. */
-  public Ledger(Cluster cluster, int accounts, double zipfExponent, long seed) {
-    this(cluster, accounts, Skew.steady(zipfExponent), seed);
+  /** The seed fixes the ranking of accounts, their opening balances and the transfers. The cluster's retention time limits their deadlines. */
+  public Ledger(Cluster cluster, int accounts, double zipfExponent, long seed, Duration retention) {
+    this(cluster, accounts, Skew.steady(zipfExponent), seed, retention);
   }
 
-  public Ledger(Cluster cluster, int accounts, Skew skew, long seed) {
+  public Ledger(Cluster cluster, int accounts, Skew skew, long seed, Duration retention) {
+    requireEnough(retention);
     this.cluster = cluster;
-    this.transferGenerator = new TransferGenerator(cluster, accounts, skew, seed);
+    this.transferGenerator = new TransferGenerator(cluster, accounts, skew, seed, retention);
     this.sweep = new Sweep(cluster);
     this.outcomes = new Outcomes(transferGenerator, findings);
     this.sideCredits = new SideCredits(transferGenerator, findings);
@@ -51,8 +52,8 @@ public final class Ledger {
     this.opening = new long[accounts];
   }
 
-  /** Throws {@link IllegalArgumentException} if a right store could pay a resend twice. */
-  public static void requireEnough(Duration retention) {
+  /** Throws {@link IllegalArgumentException} if no deadline could outlast the resends. */
+  private static void requireEnough(Duration retention) {
     if (retention.compareTo(PATIENCE) < 0) {
       throw new IllegalArgumentException(
           "the ledger resends for %d s, but this cluster's retention time is %d s"
@@ -68,7 +69,7 @@ public final class Ledger {
         (accounts, retryingClient) -> {
           // TXN and not MSET: an MSET in doubt might land late, on top of the first transfers.
           String id =
-              "{" + TransferGenerator.key(accounts.getFirst()) + "}" + transferGenerator.run();
+              "{" + TransferGenerator.key(accounts.getFirst()) + "}" + transferGenerator.run() + "@" + transferGenerator.deadlines().fresh();
           var command = new ArrayList<>(List.of("TXN", id));
           for (int account : accounts) {
             opening[account] = transferGenerator.openingBalance(account);

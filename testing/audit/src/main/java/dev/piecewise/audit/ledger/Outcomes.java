@@ -15,7 +15,6 @@ final class Outcomes {
 
   private final TransferGenerator transferGenerator;
   private final Findings findings;
-  private final AtomicLong offered = new AtomicLong();
   private final BitSet committed = new BitSet();
   private final BitSet declined = new BitSet();
   private final BitSet refused = new BitSet();
@@ -26,28 +25,38 @@ final class Outcomes {
   }
 
   long nextNumber() {
-    return offered.getAndIncrement();
+    return transferGenerator.deadlines().nextNumber();
   }
 
   /** Transfers are numbered from 0 up to this. */
   long offered() {
-    return offered.get();
+    return transferGenerator.deadlines().numbered();
   }
 
   /** Notes a final reply to a transfer, which must agree with any earlier one. */
   synchronized Answer record(long number, Reply reply) {
+    if (isExpired(number, reply)) {
+      // It may have committed and been forgotten, which only its journal entry shows.
+      return Answer.NONE;
+    }
     boolean commit = reply.equals(COMMITTED);
     if (!commit && !reply.equals(DECLINED)) {
-      findings.add("transfer " + transferGenerator.id(number) + " was answered " + reply);
+      findings.add("transfer " + transferGenerator.name(number) + " was answered " + reply);
       return Answer.NONE;
     }
     int index = Math.toIntExact(number);
     if ((commit ? declined : committed).get(index)) {
-      findings.add("transfer " + transferGenerator.id(number) + " was both committed and declined");
+      findings.add("transfer " + transferGenerator.name(number) + " was both committed and declined");
     } else {
       (commit ? committed : declined).set(index);
     }
     return commit ? Answer.COMMITTED : Answer.DECLINED;
+  }
+
+  private boolean isExpired(long number, Reply reply) {
+    return reply instanceof Reply.Failure(String text)
+        && text.startsWith("EXPIRED")
+        && transferGenerator.deadlines().of(number) < System.currentTimeMillis();
   }
 
   /** Notes that a transfer will not be sent again, and that no sending of it had any effect. */

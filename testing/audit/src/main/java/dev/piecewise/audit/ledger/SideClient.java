@@ -55,7 +55,8 @@ final class SideClient {
 
   private Chore wideTransaction() {
     Gift gift = books.gifts().begin(drawAccounts(WIDE_KEYS), List.of());
-    var command = new ArrayList<>(List.of("TXN", gift.receipt, "SET", gift.receipt, "1"));
+    String id = "{" + gift.receipt + "}@" + books.gifts().freshDeadline();
+    var command = new ArrayList<>(List.of("TXN", id, "SET", gift.receipt, "1"));
     gift.accounts.forEach(
         account -> command.addAll(List.of("ADD", TransferGenerator.key(account), "1")));
     return new Chore(

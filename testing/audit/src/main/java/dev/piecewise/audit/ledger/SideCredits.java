@@ -43,12 +43,16 @@ final class SideCredits {
     this.findings = findings;
   }
 
+  long freshDeadline() {
+    return transferGenerator.deadlines().fresh();
+  }
+
   String counter(int index) {
     return "counter:" + transferGenerator.run() + index;
   }
 
   synchronized Gift begin(List<Integer> accounts, List<Integer> counters) {
-    gifts.add(new Gift("gift:" + transferGenerator.id(gifts.size()), accounts, counters));
+    gifts.add(new Gift("gift:" + transferGenerator.name(gifts.size()), accounts, counters));
     return gifts.getLast();
   }
 

@@ -2,12 +2,20 @@ package dev.piecewise.audit.ledger;
 
 import java.util.List;
 
-/** A payment from one account to another, with the id that makes it safe to send again. */
-record Transfer(String id, int from, int to, int amount) {
+/**
+ * A payment from one account to another, with the dated id that makes it safe to send again.
+ *
+ * @param name the hash tag of the id and of the journal entry, so that the two live together
+ */
+record Transfer(String name, long deadlineMillis, int from, int to, int amount) {
   private static final int ENTRY_BYTES = 64;
 
-  static String journalKey(String id) {
-    return "j:{" + id + "}";
+  static String journalKey(String name) {
+    return "j:{" + name + "}";
+  }
+
+  String id() {
+    return "{" + name + "}@" + deadlineMillis;
   }
 
   String journalEntry() {
@@ -19,7 +27,7 @@ record Transfer(String id, int from, int to, int amount) {
   List<String> command() {
     return List.of(
         "TXN",
-        id,
+        id(),
         "ADDMIN",
         TransferGenerator.key(from),
         Integer.toString(-amount),
@@ -28,7 +36,7 @@ record Transfer(String id, int from, int to, int amount) {
         TransferGenerator.key(to),
         Integer.toString(amount),
         "SET",
-        journalKey(id),
+        journalKey(name),
         journalEntry());
   }
 }

@@ -1,4 +1,5 @@
 package dev.piecewise.audit.ledger;
+import java.time.Duration;
 
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.LedgerAccounts;
@@ -28,11 +29,13 @@ final class TransferGenerator {
   private final long stride;
   private final long shift;
   private final int[] hottest;
+  private final Deadlines deadlines;
 
   /** Fresh even when the seed is not, since the cluster remembers the ids of earlier runs. */
   private final String run = padded(Long.toString(new SecureRandom().nextInt(1 << 25), RADIX), 5);
 
-  TransferGenerator(Cluster cluster, int accounts, Skew skew, long seed) {
+  TransferGenerator(Cluster cluster, int accounts, Skew skew, long seed, Duration retention) {
+    deadlines = new Deadlines(retention);
     this.skew = skew;
     this.cluster = cluster;
     this.accounts = accounts;
@@ -64,7 +67,11 @@ final class TransferGenerator {
     return LedgerAccounts.openingBalance(balanceSeed, account);
   }
 
-  String id(long number) {
+  Deadlines deadlines() {
+    return deadlines;
+  }
+
+  String name(long number) {
     return run + padded(Long.toString(number, RADIX), 7);
   }
 
@@ -80,7 +87,7 @@ final class TransferGenerator {
         to = pays ? to : moved(hottest(), number);
       }
       if (!onOneShard(from, to)) {
-        return new Transfer(id(number), from, to, 1 + random.nextInt(MOST_AMOUNT));
+        return new Transfer(name(number), deadlines.of(number), from, to, 1 + random.nextInt(MOST_AMOUNT));
       }
     }
   }

@@ -81,8 +81,7 @@ public final class AuditRunner {
     var cluster =
         new Cluster(List.copyOf(nodes.clients().values()), slot -> first.ownerOf(slot).id());
     retentionSeconds = retentionSecondsOf(cluster);
-    Ledger.requireEnough(Duration.ofSeconds(retentionSeconds));
-    var ledger = new Ledger(cluster, plan.accounts(), Ledger.ZIPF, plan.seed());
+    var ledger = new Ledger(cluster, plan.accounts(), Ledger.ZIPF, plan.seed(), Duration.ofSeconds(retentionSeconds));
     ledger.openAccounts();
     int hottestSlot = Cluster.slotOf(ledger.hottestKey());
     Path history = Files.createDirectories(runFolder.history());

@@ -1,4 +1,5 @@
 package dev.piecewise.audit.trial;
+import static java.util.stream.Collectors.toMap;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -59,7 +60,6 @@ final class HistoryVerifier {
   private long refused;
   private long inDoubt;
   private long readBack;
-  private volatile boolean outlasted;
 
   /** What was sent after {@code loadSeconds} is the reading back. The retention may be null. */
   HistoryVerifier(Path history, double loadSeconds, Integer retentionSeconds)
@@ -88,25 +88,24 @@ final class HistoryVerifier {
   private List<Violation> check(Path round) throws IOException {
     List<Exchange> history = HistoryFile.read(round);
     count(history);
-    List<Violation> found = HistoryChecker.check(history);
-    if (found.isEmpty() || retentionSeconds == null) {
-      return found;
-    }
-    // The store may forget ids after that time, so only what came before can be held against it.
-    long beganNanos = history.stream().mapToLong(Exchange::sentNanos).min().orElseThrow();
-    List<Exchange> timely = asOf(beganNanos + TimeUnit.SECONDS.toNanos(retentionSeconds), history);
-    if (timely.equals(history)) {
-      return found;
-    }
-    outlasted = true;
-    return HistoryChecker.check(timely);
+    return HistoryChecker.check(withoutForgetting(history));
   }
 
-  /** The history as it would be if every connection had ended at that time. */
-  private static List<Exchange> asOf(long endNanos, List<Exchange> history) {
+  /** A dated id may be forgotten once the retention time has passed since it was first sent. */
+  private List<Exchange> withoutForgetting(List<Exchange> history) {
+    if (retentionSeconds == null) {
+      return history;
+    }
+    Map<String, Long> firstSentNanos =
+        history.stream()
+            .filter(Exchange::hasDatedId)
+            .collect(toMap(each -> each.command().get(1), Exchange::sentNanos, Math::min));
+    long keptNanos = TimeUnit.SECONDS.toNanos(retentionSeconds);
     return history.stream()
-        .filter(each -> each.sentNanos() <= endNanos)
-        .map(each -> each.answeredNanos() <= endNanos ? each : each.unanswered())
+        .filter(
+            each ->
+                !each.missesDatedId()
+                    || each.answeredNanos() - firstSentNanos.get(each.command().get(1)) <= keptNanos)
         .toList();
   }
 
@@ -155,19 +154,11 @@ final class HistoryVerifier {
 
   /** What the history has too little of. */
   List<String> gaps() {
-    List<String> scarce =
-        ENOUGH.keySet().stream()
+    return ENOUGH.keySet().stream()
             .filter(what -> replies.getOrDefault(what, 0L) < ENOUGH.get(what))
             .map(what -> "there are fewer than %d of %s".formatted(ENOUGH.get(what), what))
             .sorted()
             .toList();
-    var gaps = new ArrayList<>(scarce);
-    if (outlasted) {
-      gaps.add(
-          "the run outlasted the retention time of %d s, and what came later cannot be judged"
-              .formatted(retentionSeconds));
-    }
-    return gaps;
   }
 
   Report.History summary(double seconds) {

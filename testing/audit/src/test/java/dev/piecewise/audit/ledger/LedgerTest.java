@@ -18,7 +18,7 @@ class LedgerTest {
 
   private static Run runAgainst(Defect defect) throws Exception {
     try (var bank = new FakeBank(defect)) {
-      var ledger = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1);
+      var ledger = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1, Duration.ofHours(1));
       ledger.openAccounts();
       return new Run(ledger.offer(BRIEF).await(), ledger.audit());
     }
@@ -80,7 +80,7 @@ class LedgerTest {
   void aTransferThatNobodyHeardOfIsNotPaidAgainOnceItsIdIsForgotten() throws Exception {
     try (var bank = new FakeBank(Defect.NONE);
         var retryingClient = new RetryingClient(bank.cluster().nodes(), 0, Duration.ofMinutes(1))) {
-      var transferGenerator = new TransferGenerator(bank.cluster(), 100, Skew.steady(0), 1);
+      var transferGenerator = new TransferGenerator(bank.cluster(), 100, Skew.steady(0), 1, Duration.ofHours(1));
       var findings = new Findings();
       var outcomes = new Outcomes(transferGenerator, findings);
       long[] opening = new long[transferGenerator.accounts()];
@@ -112,12 +112,12 @@ class LedgerTest {
   @Test
   void aLaterRunCanAdoptTheBalancesOfAnEarlierOne() throws Exception {
     try (var bank = new FakeBank(Defect.NONE)) {
-      var first = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1);
+      var first = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1, Duration.ofHours(1));
       assertThatThrownBy(first::adoptAccounts).hasMessageContaining("holds no balance");
       first.openAccounts();
       first.offer(BRIEF).await();
 
-      var second = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1);
+      var second = new Ledger(bank.cluster(), 100, Ledger.ZIPF, 1, Duration.ofHours(1));
       second.adoptAccounts();
       second.offer(BRIEF).await();
 

@@ -1,4 +1,5 @@
 package dev.piecewise.audit.ledger;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferGeneratorTest {
   private final Cluster cluster = new Cluster(List.of(), slot -> slot / 1024);
   private final TransferGenerator transferGenerator =
-      new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 7);
+      new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 7, Duration.ofHours(1));
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.6, 0.99, 1})
@@ -45,7 +46,7 @@ class TransferGeneratorTest {
       assertThat(cluster.shardOf(from))
           .isNotEqualTo(cluster.shardOf(TransferGenerator.key(transfer.to())));
       assertThat(from).hasSize(16);
-      assertThat(Transfer.journalKey(transfer.id())).hasSize(16);
+      assertThat(Transfer.journalKey(transfer.name())).hasSize(16);
       assertThat(transfer.journalEntry()).hasSize(64);
     }
     var amounts = transfers.stream().mapToInt(Transfer::amount).summaryStatistics();
@@ -56,7 +57,7 @@ class TransferGeneratorTest {
 
   @Test
   void anotherSeedMakesAnotherAccountTheHottest() {
-    assertThat(new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8).hottest())
+    assertThat(new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8, Duration.ofHours(1)).hottest())
         .isNotEqualTo(transferGenerator.hottest());
   }
 
@@ -65,7 +66,7 @@ class TransferGeneratorTest {
     assertThatThrownBy(
             () ->
                 new TransferGenerator(
-                    new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7))
+                    new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7, Duration.ofHours(1)))
         .hasMessageContaining("two shards");
   }
 

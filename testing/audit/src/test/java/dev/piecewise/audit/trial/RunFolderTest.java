@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A saved run is judged from its files alone. */
 class RunFolderTest {
   private static final long BEGAN_UNIX_SECONDS = 1_000;
+  private static final String DATED_ID = "t@1700000000000";
   private static final int RETENTION_SECONDS = 20;
   private static final String WRITE = "[1,0,10,[\"APPEND\",\"x\",\"a,\"],20,2]\n";
 
@@ -71,32 +72,33 @@ class RunFolderTest {
   }
 
   @Test
-  void anIdMayBeForgottenOnlyAfterTheRetentionTime() throws Exception {
-    saveRound(0, forgottenAfter(RETENTION_SECONDS - 1));
+  void onlyADatedIdMayBeForgottenAndOnlyAfterTheRetentionTime() throws Exception {
+    saveRound(0, forgottenAfter(DATED_ID, RETENTION_SECONDS - 1));
     assertThat(saved(List.of()).judge(List.of()).verdict()).isEqualTo("fail");
 
-    saveRound(0, forgottenAfter(RETENTION_SECONDS + 1));
-    Report report = saved(List.of()).judge(List.of());
-    assertThat(report.verdict()).isEqualTo("inconclusive");
-    assertThat(report.gaps()).anyMatch(gap -> gap.contains("retention time of 20 s"));
+    saveRound(0, forgottenAfter("t", RETENTION_SECONDS + 1));
+    assertThat(saved(List.of()).judge(List.of()).verdict()).isEqualTo("fail");
+
+    saveRound(0, forgottenAfter(DATED_ID, RETENTION_SECONDS + 1));
+    assertThat(saved(List.of()).judge(List.of()).violations()).isEmpty();
   }
 
   @Test
   void aViolationWithinTheRetentionTimeFailsALongerRun() throws Exception {
     saveRound(
-        0, WRITE + "[2,1,30,[\"GET\",\"x\"],40,null]\n" + forgottenAfter(RETENTION_SECONDS + 1));
+        0, WRITE + "[2,1,30,[\"GET\",\"x\"],40,null]\n" + forgottenAfter(DATED_ID, RETENTION_SECONDS + 1));
     assertThat(saved(List.of()).judge(List.of()).violations())
         .extracting(Report.Finding::kind)
         .containsExactly("CYCLE");
   }
 
-  private static String forgottenAfter(int seconds) {
+  private static String forgottenAfter(String id, int seconds) {
     long nanos = seconds * 1_000_000_000L;
     return """
-    [3,0,50,["TXN","t","SET","y","b,"],60,"+COMMITTED"]
-    [3,0,%s,["TXN.STATUS","t"],%s,"+UNKNOWN"]
+    [3,0,50,["TXN","%s","SET","y","b,"],60,"+COMMITTED"]
+    [3,0,%s,["TXN.STATUS","%s"],%s,"+UNKNOWN"]
     """
-        .formatted(nanos, nanos + 10);
+        .formatted(id, nanos, id, nanos + 10);
   }
 
   private Path saveRound(int number, String lines) throws IOException {

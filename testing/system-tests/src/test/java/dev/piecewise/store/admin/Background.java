@@ -22,7 +22,7 @@ final class Background implements AutoCloseable {
 
   Background(TestCluster cluster) throws IOException, InterruptedException {
     this.cluster = cluster;
-    ledger = new Ledger(cluster.forClients(), ACCOUNTS, Ledger.ZIPF, 1);
+    ledger = new Ledger(cluster.forClients(), ACCOUNTS, Ledger.ZIPF, 1, cluster.retention());
     ledger.openAccounts();
     load = ledger.offer(Traffic.light(TRANSFERS_PER_SECOND, Duration.ofHours(1)));
   }

@@ -1,4 +1,6 @@
 package dev.piecewise.store.admin;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,6 +51,40 @@ class OldFoldersTest {
   @Test
   void aRecoveredClusterServes() throws Exception {
     upgrade("recovered");
+  }
+
+  /** Three retention times pass, after which the release would have paid each resend again. */
+  @Test
+  void undatedIdsAreKeptForEverAndDatedOnesExpire() throws Exception {
+    OldFolder told = OldFolder.unpack(RELEASE.resolve("short-retention.zip.xz"), dir);
+    try (var cluster = TestCluster.resume(dir.resolve("cluster"));
+        Client client = cluster.connect(0)) {
+      String dated = "new@" + (System.currentTimeMillis() + 4_000);
+      assertThat(insist(client, addOne(dated))).isEqualTo(COMMITTED);
+      assertThat(insist(client, addOne("new"))).isEqualTo(COMMITTED);
+      long undated = told.transfers().stream().filter(it -> !it.id().contains("@")).count() + 1;
+      cluster.await("every undated id is counted", status -> status.permanentIds() == undated);
+      Thread.sleep(cluster.retention().multipliedBy(3));
+
+      for (Transfer transfer : told.transfers()) {
+        assertThat(insist(client, transfer.command()))
+            .as("the resend of %s", transfer)
+            .startsWith(transfer.id().startsWith("early") ? "-EXPIRED" : transfer.reply());
+      }
+      String soon = Long.toString(System.currentTimeMillis() + 4_000);
+      assertThat(insist(client, addOne("new", "UNTIL", soon))).isEqualTo(COMMITTED);
+      assertThat(insist(client, addOne("new"))).isEqualTo(COMMITTED);
+      assertThat(insist(client, addOne(dated, "UNTIL", soon))).startsWith("-EXPIRED");
+      assertThat(insist(client, addOne(dated))).startsWith("-EXPIRED");
+      assertThat(insist(client, List.of("GET", "sum"))).isEqualTo("2");
+      auditBalances(client, told, transfer -> transfer.reply().equals(COMMITTED));
+    }
+  }
+
+  private static List<String> addOne(String... idAndDeadline) {
+    return Stream.of(List.of("TXN"), List.of(idAndDeadline), List.of("ADD", "sum", "1"))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** The restart reads what this build has written on top of the old rows. */
@@ -106,8 +142,6 @@ class OldFoldersTest {
   /** Demands all that was acknowledged, and no half of a transfer. Returns each id's status. */
   private static Map<String, String> audit(Client client, OldFolder told) throws Exception {
     var outcomes = new HashMap<String, String>();
-    var balances = new long[told.accounts()];
-    Arrays.fill(balances, told.opening());
     long keys = told.accounts() + told.values().values().stream().filter(Objects::nonNull).count();
     for (Transfer transfer : told.transfers()) {
       String outcome = insist(client, List.of("TXN.STATUS", transfer.id()));
@@ -119,17 +153,9 @@ class OldFoldersTest {
       assertThat(insist(client, List.of("GET", "journal:" + transfer.id())))
           .as("the journal entry of %s, which is %s", transfer, outcome)
           .isEqualTo(committed ? Long.toString(transfer.amount()) : null);
-      if (committed) {
-        balances[transfer.payer()] -= transfer.amount();
-        balances[transfer.payee()] += transfer.amount();
-        keys++;
-      }
+      keys += committed ? 1 : 0;
     }
-    for (int account = 0; account < balances.length; account++) {
-      assertThat(insist(client, List.of("GET", "account:" + account)))
-          .as("account %d", account)
-          .isEqualTo(Long.toString(balances[account]));
-    }
+    auditBalances(client, told, transfer -> outcomes.get(transfer.id()).equals(COMMITTED));
     for (var written : told.values().entrySet()) {
       assertThat(insist(client, List.of("GET", written.getKey())))
           .as(written.getKey())
@@ -137,6 +163,20 @@ class OldFoldersTest {
     }
     assertThat(insist(client, List.of("DBSIZE"))).isEqualTo(Long.toString(keys));
     return outcomes;
+  }
+
+  private static void auditBalances(Client client, OldFolder told, Predicate<Transfer> committed) throws Exception {
+    var balances = new long[told.accounts()];
+    Arrays.fill(balances, told.opening());
+    for (Transfer transfer : told.transfers().stream().filter(committed).toList()) {
+      balances[transfer.payer()] -= transfer.amount();
+      balances[transfer.payee()] += transfer.amount();
+    }
+    for (int account = 0; account < balances.length; account++) {
+      assertThat(insist(client, List.of("GET", "account:" + account)))
+          .as("account %d", account)
+          .isEqualTo(Long.toString(balances[account]));
+    }
   }
 
   /** The first definite reply as text, with a dash before an error. Null stands for a null. */

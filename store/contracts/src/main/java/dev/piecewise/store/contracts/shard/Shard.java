@@ -55,15 +55,6 @@ public final class Shard {
     }
   }
 
-  /**
-   * A prepare that claims an id, and must not run if it is held up until the id may have been
-   * forgotten. A shard that forgets ids refuses it in any other {@link VoteEvaluator#generation}
-   * than this one.
-   *
-   * @param generation the last that the sender has heard of from this shard, or 0
-   */
-  public record PrepareInGeneration(Prepare prepare, long generation) implements Request {}
-
   /** Asks for the vote on a part, and has it refused if there is none yet. Answered as above. */
   public record Withdraw(AttemptId attempt, int slot, Ref<Reply> client) implements Request {}
 
@@ -173,12 +164,6 @@ public final class Shard {
 
   /** A replica that knows no leader, perhaps because it was left behind, knows of these nodes. */
   public record Relocated(ShardMap.Owner owner) implements Hint {}
-
-  /**
-   * The shard has reached this generation. Sent before it refuses a {@link PrepareInGeneration} of
-   * another.
-   */
-  public record GenerationHint(int shard, long generation) implements Hint {}
 
   /** The shard refuses attempts stamped below this. Sent along with each answer to one of those. */
   public record Sealed(long below) implements Hint {}

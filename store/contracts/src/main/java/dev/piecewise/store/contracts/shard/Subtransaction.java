@@ -19,21 +19,9 @@ public record Subtransaction(Optional<IdClaim> claim, List<Op> ops) {
   /**
    * Puts an outcome on record for an id that has none, if the attempt commits. Ids are apart from
    * keys, but placed as keys are. A decline is recorded by a claim with no operations.
-   *
-   * @param renews whether it repeats an outcome that was on record, under a later deadline. Such a
-   *     claim is the whole of its attempt
+   * The claim's deadline is no later than that of a dated id.
    */
-  public record IdClaim(Bytes id, RecordedOutcome outcome, boolean renews) {
-    public IdClaim(Bytes id, RecordedOutcome outcome) {
-      this(id, outcome, false);
-    }
-
-    /** Whether it may take the place of what is on record. A deadline only ever moves on. */
-    public boolean replaces(RecordedOutcome known) {
-      long untilMillis = outcome.untilMillis();
-      return renews && !known.covers(untilMillis) && known.until(untilMillis).equals(outcome);
-    }
-  }
+  public record IdClaim(Bytes id, RecordedOutcome outcome) {}
 
   public static Subtransaction of(Op... ops) {
     return new Subtransaction(Optional.empty(), List.of(ops));

@@ -33,7 +33,7 @@ public sealed interface Vote {
             .anyMatch(it -> it instanceof OpResult.Value(var value) && value.isPresent());
   }
 
-  /** Every operation holds, with these results, and the id is free or is being renewed. */
+  /** Every operation holds, with these results, and the id is free. */
   record Yes(List<OpResult> results) implements Vote {
     public Yes {
       results = List.copyOf(results);

@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.shard;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
@@ -17,14 +18,14 @@ import java.util.function.Function;
 /**
  * What a part means to a shard that does not remember everything, as pure functions.
  *
- * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of ids, and the
+ * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of dated ids, and the
  * versions of deleted keys, for {@code generationsKept} whole ones. Versions carry the generation
  * in their high bits, so a key whose past is forgotten never repeats one, and a watch fails only if
  * it was touched. If its key is absent and it is older than all that is kept, nobody can tell, and
  * its part is refused.
  *
  * @param expiredBelowMillis claims with an earlier deadline are refused. It only rises, and is
- *     above the deadline of every outcome that has been forgotten and every claim that has been
+ *     above the deadline of every id that has been forgotten and every claim that has been
  *     refused
  */
 public record VoteEvaluator(long generation, int generationsKept, long expiredBelowMillis) {
@@ -49,10 +50,10 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
     if (subtransaction.claim().isPresent()) {
       Subtransaction.IdClaim idClaim = subtransaction.claim().get();
       Optional<RecordedOutcome> known = outcomes.apply(idClaim.id());
-      if (known.isPresent() && !idClaim.replaces(known.get())) {
+      if (known.isPresent()) {
         return new Vote.Known(known.get());
       }
-      if (known.isEmpty() && hasExpired(idClaim.outcome().untilMillis())) {
+      if (hasExpired(idClaim.outcome().untilMillis())) {
         return new Vote.Expired();
       }
     }
@@ -109,6 +110,11 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
   /** Whether what dates from a generation has been kept for long enough. */
   public boolean mayForget(long since) {
     return generation > since + generationsKept;
+  }
+
+  /** Whether the outcome that an id got in a generation may go. */
+  public boolean mayForget(Bytes id, long since) {
+    return mayForget(since) && TransactionIds.isDated(id);
   }
 
   /** Whether a cell is the trace of a deletion that no watch can need any more. */

@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.store;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
@@ -25,18 +26,24 @@ public sealed interface Command {
    * is always given as {@code CONDITION}. A resend is a request with the same id and operations,
    * whatever its deadline.
    *
+   * @param untilMillis this request's own deadline. See {@link #deadlineMillis}
    * @param staleAtMillis by the coordinator's elapsed time, when the request has waited on its node
    *     for so long that the outcome of a copy might be forgotten before it ran. No attempt begins
    *     from then on
    */
   record RunOnce(Bytes id, long untilMillis, List<Op> ops, long staleAtMillis) implements Command {
     /** The {@code untilMillis} of a transaction without a deadline. */
-    public static final long NO_DEADLINE = Long.MAX_VALUE;
+    public static final long NO_DEADLINE = TransactionIds.NO_DEADLINE;
 
     public static final long NEVER_STALE = Long.MAX_VALUE;
 
     public RunOnce(Bytes id, long untilMillis, List<Op> ops) {
       this(id, untilMillis, ops, NEVER_STALE);
+    }
+
+    /** When it expires. A request may bring the deadline of a dated id forward, but not put it off. */
+    public long deadlineMillis() {
+      return Math.min(untilMillis, TransactionIds.deadlineOf(id));
     }
 
     public RunOnce staleAt(long millis) {

@@ -1,4 +1,6 @@
 package dev.piecewise.store.coordinator.checks;
+import static dev.piecewise.store.coordinator.checks.CoordinatorWorkload.DEADLINE_MILLIS;
+import static dev.piecewise.store.coordinator.checks.CoordinatorWorkload.DATED_ID;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -53,26 +55,22 @@ public final class CoordinatorChecks implements Suite {
             .resolving(0)
             .refinement("refines.late-resend")
             .clockReadings(
-                CoordinatorWorkload.DEADLINE_MILLIS, CoordinatorWorkload.DEADLINE_MILLIS + 1)
+                DEADLINE_MILLIS, DEADLINE_MILLIS + 1)
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT)),
         CoordinatorScenario.small(CoordinatorWorkload.earlyResend())
             .refinement("refines.early-resend")
             .clockReadings(
-                CoordinatorWorkload.DEADLINE_MILLIS - 1, CoordinatorWorkload.DEADLINE_MILLIS)
+                DEADLINE_MILLIS - 1, DEADLINE_MILLIS)
             .reachesMark(COMMITTED, "answered TooFar")
             .search(Search.exhaustive(TIGHT)),
-        CoordinatorScenario.small(
-                CoordinatorWorkload.movedDeadline(CoordinatorWorkload.DEADLINE_MILLIS))
-            .forgetting()
-            .refinement("refines.moved-deadline")
-            .reachesMark(COMMITTED, "answered Expired")
-            .search(Search.exhaustive(TIGHT.mishaps(1))),
-        CoordinatorScenario.small(CoordinatorWorkload.movedDeadline(RunOnce.NO_DEADLINE))
-            .forgetting()
-            .refinement("refines.added-deadline")
-            .reachesMark(COMMITTED, "answered Expired")
-            .search(Search.exhaustive(TIGHT.mishaps(1))),
+        resending("moved-deadline", DATED_ID, DEADLINE_MILLIS - 1, 2 * DEADLINE_MILLIS)
+            .reachesMark("answered Expired"),
+        resending("added-deadline", DATED_ID, RunOnce.NO_DEADLINE, 2 * DEADLINE_MILLIS)
+            .reachesMark("answered Expired"),
+        resending("dropped-deadline", DATED_ID, DEADLINE_MILLIS - 1, RunOnce.NO_DEADLINE)
+            .reachesMark("answered Expired"),
+        resending("undated-id", "{b}1", DEADLINE_MILLIS, RunOnce.NO_DEADLINE),
         CoordinatorScenario.small(CoordinatorWorkload.oneTransfer())
             .resolving(2)
             .safety("safety.timeout")
@@ -111,6 +109,15 @@ public final class CoordinatorChecks implements Suite {
             .reaches("a crash", view -> view.crashes() > 0)
             .reachesMark(COMMITTED)
             .search(Search.exhaustive(TIGHT.crashes(1).timers(1))));
+  }
+
+  /** The retention time may end at any step. */
+  private static Check resending(String name, String id, long firstMillis, long laterMillis) {
+    return CoordinatorScenario.small(CoordinatorWorkload.movedDeadline(id, firstMillis, laterMillis))
+        .forgetting()
+        .refinement("refines." + name)
+        .reachesMark(COMMITTED)
+        .search(Search.exhaustive(TIGHT.mishaps(1)));
   }
 
   private static List<Check> deep() {

@@ -1,4 +1,5 @@
 package dev.piecewise.store.coordinator.checks;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -31,6 +32,7 @@ record CoordinatorWorkload(
       Map.of(A, balance(1), B, balance(2), C, VersionedValue.ABSENT);
 
   static final long DEADLINE_MILLIS = 1500;
+  static final String DATED_ID = TransactionIds.dated("{b}1", DEADLINE_MILLIS).utf8();
 
   private static final Command AUDIT = run(new Op.Get(A), new Op.Get(B), new Op.Get(C));
 
@@ -75,10 +77,10 @@ record CoordinatorWorkload(
     return new CoordinatorWorkload(1, false, List.of(List.of(resent), List.of(resent)));
   }
 
-  /** A client that works its deadline out anew for a resend. The reads show how often it ran. */
-  static CoordinatorWorkload movedDeadline(long firstMillis) {
-    Command first = once("{b}1", firstMillis, new Op.Add(B, 1));
-    Command resent = once("{b}1", 2 * DEADLINE_MILLIS, new Op.Add(B, 1));
+  /** A client that gives a resend another deadline, or none. The reads show how often it ran. */
+  static CoordinatorWorkload movedDeadline(String id, long firstMillis, long laterMillis) {
+    Command first = once(id, firstMillis, new Op.Add(B, 1));
+    Command resent = once(id, laterMillis, new Op.Add(B, 1));
     Command read = run(new Op.Get(B));
     return new CoordinatorWorkload(1, false, List.of(List.of(first, resent, read, resent, read)));
   }
@@ -164,16 +166,16 @@ record CoordinatorWorkload(
             List.of(first, pay(C, B, 2), AUDIT, status("{a}1"), pay(A, C, 1))));
   }
 
-  /** Ids that are resent, reused, declined and asked about, with and without deadlines. */
+  /** Ids that are resent, reused, declined and asked about, one of them dated. */
   static CoordinatorWorkload ids() {
-    Command timed = once("{b}1", DEADLINE_MILLIS, transfer(B, A, 1));
+    Command timed = once(DATED_ID, RunOnce.NO_DEADLINE, transfer(B, A, 1));
     Command untimed = once("{a}2", RunOnce.NO_DEADLINE, new Op.Add(C, 2), new Op.Add(A, -2, 0));
     Command reuse = once("{a}2", RunOnce.NO_DEADLINE, new Op.Add(C, 2), new Op.Add(A, -1, 0));
     return new CoordinatorWorkload(
         1,
         false,
         List.of(
-            List.of(timed, untimed, status("{b}1"), AUDIT), List.of(timed, reuse, status("{a}2"))));
+            List.of(timed, untimed, status(DATED_ID), AUDIT), List.of(timed, reuse, status("{a}2"))));
   }
 
   /** One id through two coordinators, with a limit on its wait as the door sets one. */

@@ -1,4 +1,6 @@
 package dev.piecewise.store.participant.checks;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Disk;
@@ -63,7 +65,13 @@ record OwnershipStates(ShardMap founding) {
     return view.all(TableModel.class).stream()
         .filter(table -> slotsOf(table).isPresent())
         .allMatch(
-            table -> rowOf(table, ShardRow.KeyCount.class).orElseThrow().keys() == keysIn(table));
+            table -> rowOf(table, ShardRow.KeyCount.class).orElseThrow().equals(new ShardRow.KeyCount(keysIn(table), undatedIdsIn(table))));
+  }
+
+  private long undatedIdsIn(TableModel table) {
+    return ownRows(table)
+        .filter(row -> RowKeys.isId(row.key()) && !TransactionIds.isDated(RowKeys.keyIn(row.key())))
+        .count();
   }
 
   private long keysIn(TableModel table) {

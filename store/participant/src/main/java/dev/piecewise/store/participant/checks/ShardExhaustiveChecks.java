@@ -32,7 +32,7 @@ final class ShardExhaustiveChecks {
         aging("held-up-copy", ShardWorkloads.HELD_UP_COPY)
             .invariant(
                 "a copy that was held up is not applied", ShardStates::atMostOneCoinIsDeposited)
-            .reachesMark("forgot an id", "refused a claim of another generation"),
+            .reachesMark("kept an id for ever"),
         aging("long-watch", ShardWorkloads.LONG_WATCH).reachesMark("forgot a deleted key"),
         expiry(),
         abandonedAttempt());

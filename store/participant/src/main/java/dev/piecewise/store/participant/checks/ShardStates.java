@@ -1,4 +1,6 @@
 package dev.piecewise.store.participant.checks;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Bytes;
@@ -137,7 +139,7 @@ public final class ShardStates {
         for (Disk.Row row : before.rows()) {
           if (row.value() instanceof ShardRow.OutcomeRecord id
               && !kept.contains(row.key())
-              && now <= id.generation() + ParticipantPieces.GENERATIONS_KEPT) {
+              && (!TransactionIds.isDated(RowKeys.keyIn(row.key())) || now <= id.generation() + ParticipantPieces.GENERATIONS_KEPT)) {
             return false;
           }
         }

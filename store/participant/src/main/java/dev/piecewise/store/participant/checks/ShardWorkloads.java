@@ -1,4 +1,5 @@
 package dev.piecewise.store.participant.checks;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
@@ -34,6 +35,8 @@ final class ShardWorkloads {
       Map.of(HERE, number(2), ALSO_HERE, number(1), THERE, number(2), BETWEEN, number(0));
 
   static final long DEADLINE_MILLIS = 5;
+
+  private static final Bytes DATED_ID = TransactionIds.dated("{n}", DEADLINE_MILLIS);
 
   static final List<ShardWorkItem> ONE_TRANSFER = List.of(transfer(0, 0, HERE, THERE, 1));
 
@@ -149,8 +152,8 @@ final class ShardWorkloads {
   static final List<ShardWorkItem> LATE_RETRY =
       List.of(transact(0, 0, claiming(RecordedOutcome.COMMITTED)), transact(1, 0, claiming(1)));
 
-  /** One shard: two copies of a deposit without a deadline leave at once, and may come late. */
-  static final List<ShardWorkItem> HELD_UP_COPY = List.of(datedDeposit(0), datedDeposit(1));
+  /** One shard: two copies of a deposit with an undated id leave at once, and may come late. */
+  static final List<ShardWorkItem> HELD_UP_COPY = List.of(deposit(0), deposit(1));
 
   /** One shard: a claim races a resend that is thought to be late. */
   static final List<ShardWorkItem> EXPIRING =
@@ -364,14 +367,14 @@ final class ShardWorkloads {
         Subtransaction.of(new Op.Increment(THERE, -1)));
   }
 
-  private static ShardWorkItem datedDeposit(long stamp) {
+  private static ShardWorkItem deposit(long stamp) {
     var recordedOutcome =
         new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
     var subtransaction =
         new Subtransaction(
             Optional.of(new Subtransaction.IdClaim(ID, recordedOutcome)),
             List.of(new Op.Add(HERE, 1)));
-    return new ShardWorkItem.Dated(stamp, 0, subtransaction);
+    return transact(stamp, 0, subtransaction);
   }
 
   private static ShardWorkItem transact(long stamp, long age, Subtransaction... parts) {
@@ -389,7 +392,7 @@ final class ShardWorkloads {
   private static Subtransaction claiming(int declinedAt) {
     var idClaim =
         new Subtransaction.IdClaim(
-            ID, new RecordedOutcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
+            DATED_ID, new RecordedOutcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
     return new Subtransaction(Optional.of(idClaim), List.of());
   }
 

@@ -135,13 +135,8 @@ final class ShardGuide implements Guide<ShardModel> {
       SubtransactionId part = nameOf(prepare);
       if (lineage.model().ownerOf(part.slot()) == shard && lineage.model().voteOn(part).isEmpty()) {
         if (!(vote instanceof Vote.Known)) {
-          // An id's deletion does not show in a batch that writes the id again. A renewal that
-          // is accepted needs none.
-          prepare
-              .part()
-              .claim()
-              .filter(idClaim -> !idClaim.renews() || vote instanceof Vote.Expired)
-              .ifPresent(idClaim -> forget(shard, idClaim.id(), lineage));
+          // Its id may have been forgotten earlier in this batch, whose changes come in any order.
+          prepare.part().claim().ifPresent(idClaim -> forget(shard, idClaim.id(), lineage));
         }
         if (vote instanceof Vote.Expired) {
           prepare

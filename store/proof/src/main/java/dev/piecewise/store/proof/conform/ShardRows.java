@@ -65,9 +65,9 @@ final class ShardRows {
         shardContents.put(
             key, new VersionedValue(Optional.of(value), shardContents.cell(key).version()));
       }
-      case ShardRow.OutcomeRecord(var recordedOutcome, long generation, _, _) when isOwn(row) ->
+      case ShardRow.OutcomeRecord(var recordedOutcome, long generation, _, _, _) when isOwn(row) ->
           shardContents.put(
-              RowKeys.keyIn(row.key()), new ShardContents.Dated(recordedOutcome, generation));
+              RowKeys.keyIn(row.key()), new ShardContents.IdRecord(recordedOutcome, generation));
       case ShardRow.VoteRecord(Vote vote, _) -> votes.put(RowKeys.attemptIn(row.key()), vote);
       case ShardRow.AbridgedVote _ ->
           throw new ValidationInconclusive("the recording starts with an abridged vote");

@@ -10,7 +10,7 @@ final class TransactionCommands {
   private TransactionCommands() {}
 
   static Call run(Arguments in) {
-    Bytes id = in.shortWord("id");
+    Bytes id = id(in);
     // The greatest number stands for no deadline, and a client that gives one must not get that.
     long none = Command.RunOnce.NO_DEADLINE;
     long untilMillis = in.accept("until") ? Math.min(in.integer(), none - 1) : none;
@@ -22,7 +22,16 @@ final class TransactionCommands {
   }
 
   static Call status(Arguments in) {
-    return new Call.Concurrent(new Command.Status(in.shortWord("id")));
+    return new Call.Concurrent(new Command.Status(id(in)));
+  }
+
+  /** An empty id is most likely a variable that was never set, and would be shared by all. */
+  private static Bytes id(Arguments in) {
+    Bytes id = in.shortWord("id");
+    if (id.length() == 0) {
+      throw InvalidCommand.failing("the id is empty");
+    }
+    return id;
   }
 
   private static Op op(Arguments in) {

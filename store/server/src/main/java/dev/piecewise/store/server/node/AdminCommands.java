@@ -180,9 +180,9 @@ final class AdminCommands implements AutoCloseable {
             ? node.inspect(
                 address.as(DirectoryProtocol.DIRECTORY),
                 PlacementDirectory.class,
-                it -> new Duty(it.isServing(), 0, 0))
+                it -> new Duty(it.isServing(), 0, 0, 0))
             : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
-                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned()));
+                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned(), votes.permanentIds()));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
@@ -197,6 +197,7 @@ final class AdminCommands implements AutoCloseable {
                         history.appliedEarlier(group),
                         duty.join().undecided(),
                         duty.join().orphaned(),
+duty.join().permanentIds(),
                         log.join().registrations().stream()
                             .collect(
                                 Collectors.toMap(
@@ -224,5 +225,5 @@ final class AdminCommands implements AutoCloseable {
     history.close();
   }
 
-  private record Duty(boolean serving, int undecided, int orphaned) {}
+  private record Duty(boolean serving, int undecided, int orphaned, long permanentIds) {}
 }

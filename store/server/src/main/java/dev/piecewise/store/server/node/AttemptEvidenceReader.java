@@ -108,7 +108,7 @@ final class AttemptEvidenceReader {
               slots,
               subtransaction.claim().map(idClaim -> idClaim.id().utf8()).orElse(null),
               subtransaction.ops().stream().map(Op::key).distinct().map(Bytes::utf8).toList());
-      case ShardRow.OutcomeRecord(_, _, var attempt, var slots) when attempt.isPresent() ->
+      case ShardRow.OutcomeRecord(_, _, var attempt, var slots, _) when attempt.isPresent() ->
           note(attempt.get(), Kind.OUTCOME, slots, RowKeys.keyIn(row).utf8(), List.of());
       default -> {}
     }

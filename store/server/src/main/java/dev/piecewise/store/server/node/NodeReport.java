@@ -54,6 +54,7 @@ public record NodeReport(
    * @param inDoubt the attempts that it has voted for, as the leader, and not seen decided
    * @param orphaned those of them that another shard has forgotten, so that only {@code recover}
    *     can decide them
+   * @param permanentIds the outcomes of undated ids that it keeps, as the leader
    * @param epochs by node, the epoch of the process that its log has registered
    */
   public record Replica(
@@ -66,6 +67,7 @@ public record NodeReport(
       long appliedEarlier,
       int inDoubt,
       int orphaned,
+      long permanentIds,
       Map<Integer, Long> epochs) {
     public enum State {
       /**

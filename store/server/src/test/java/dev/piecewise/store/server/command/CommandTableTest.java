@@ -1,4 +1,5 @@
 package dev.piecewise.store.server.command;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +36,28 @@ class CommandTableTest {
             new Op.IfAbsent(KEY));
     assertThat(parse("txn t Until 1500 SET k v del k ADD k -3 ADDMIN k -3 7 IFEQ k v IFABSENT k"))
         .isEqualTo(new Call.Concurrent(new Command.RunOnce(Bytes.of("t"), 1_500, ops)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t@1700000000000, 1700000000000",
+    "@0000000000007, 7",
+    "a@1@1700000000000 UNTIL 1800000000000, 1700000000000",
+    "t@1700000000000 UNTIL 5, 5",
+    "t@170000000000 UNTIL 1800000000000, 1800000000000",
+    "t@01700000000000 UNTIL 1800000000000, 1800000000000",
+    "t@17000000000x0 UNTIL 1800000000000, 1800000000000",
+    "1700000000000 UNTIL 1800000000000, 1800000000000"
+  })
+  void anIdThatEndsInADateHasNoLaterDeadline(String words, long deadline) {
+    var call = (Call.Concurrent) parse("TXN " + words + " DEL k");
+    assertThat(((Command.RunOnce) call.command()).deadlineMillis()).isEqualTo(deadline);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TXN  DEL k", "TXN.STATUS "})
+  void anEmptyIdIsAnError(String line) {
+    assertThat(parse(line).toString()).contains("ERR the id is empty");
   }
 
   @Test
@@ -124,6 +147,6 @@ class CommandTableTest {
   }
 
   private ParsedRequest parse(String command) {
-    return table.parse(Stream.of(command.split(" ")).map(Bytes::of).toList());
+    return table.parse(Stream.of(command.split(" ", -1)).map(Bytes::of).toList());
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Of the attempts that claim an id with a deadline, at most one commits, however late the others
+ * Of the attempts that claim an id, at most one commits, however late the others
  * come and whatever has been forgotten.
  */
 public final class ExactlyOnceMonitor implements Monitor {
@@ -23,8 +23,6 @@ public final class ExactlyOnceMonitor implements Monitor {
       List<Bytes> ids =
           commitObserver.parts().stream()
               .flatMap(subtransaction -> subtransaction.claim().stream())
-              .filter(idClaim -> !idClaim.renews())
-              .filter(idClaim -> idClaim.outcome().untilMillis() != RecordedOutcome.NO_DEADLINE)
               .map(Subtransaction.IdClaim::id)
               .toList();
       Require.that(Set.copyOf(ids).size() == ids.size(), "an id takes effect at most once");

@@ -36,13 +36,6 @@ final class ModelHints {
     }
   }
 
-  /** Whether anyone has dated a prepare. To others a generation means nothing. */
-  private boolean tellsGenerations;
-
-  void tellGenerations() {
-    tellsGenerations = true;
-  }
-
   void meet(Ref<?> asker) {
     if (asker.face().equals(PeerShard.SHARD)) {
       fellows.putIfAbsent(asker.as(PeerShard.SHARD), new ArrayList<>());
@@ -103,11 +96,6 @@ final class ModelHints {
         nodes.forEach(leader -> hints.add(new Shard.Leader(modelShard.shard, node, leader)));
       }
       hints.add(new Shard.Overloaded(modelShard.shard));
-      for (long past = 0;
-          tellsGenerations && past <= modelShard.voteEvaluator.generation();
-          past++) {
-        hints.add(new Shard.GenerationHint(modelShard.shard, past));
-      }
     }
     splitLineage.routes().forEach(route -> hints.add(new Shard.Rerouted(route)));
     splitLineage.relocations().forEach(owner -> hints.add(new Shard.Relocated(owner)));

@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.shard.model;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -19,7 +20,7 @@ import java.util.Optional;
  *
  * @param keys some of each shard, or of each shard that a split will make. Most work goes to the
  *     first
- * @param id on the first shard
+ * @param id undated, and on the first shard
  */
 public record RandomWorkItem(List<List<Bytes>> keys, Bytes id, long deadlineMillis)
     implements ShardWorkItem {
@@ -64,11 +65,14 @@ public record RandomWorkItem(List<List<Bytes>> keys, Bytes id, long deadlineMill
   }
 
   private Subtransaction.IdClaim claim(Context context) {
+    boolean hasDeadline = context.chooseBoolean();
     var recordedOutcome =
         new RecordedOutcome(
             Bytes.of(context.chooseBoolean() ? "p" : "q"),
-            context.chooseBoolean() ? deadlineMillis : RecordedOutcome.NO_DEADLINE,
+            hasDeadline ? deadlineMillis : RecordedOutcome.NO_DEADLINE,
             context.choose(4) == 0 ? 0 : RecordedOutcome.COMMITTED);
-    return new Subtransaction.IdClaim(id, recordedOutcome);
+    boolean dated = hasDeadline && context.chooseBoolean();
+    return new Subtransaction.IdClaim(
+        dated ? TransactionIds.dated("{" + id.utf8() + "}", deadlineMillis) : id, recordedOutcome);
   }
 }

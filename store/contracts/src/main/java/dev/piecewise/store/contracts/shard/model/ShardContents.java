@@ -19,11 +19,11 @@ import java.util.function.BiConsumer;
 /** A shard's keys and ids, as its committed attempts have left them. */
 public final class ShardContents {
   /** An id's outcome, and the generation in which it was claimed. */
-  public record Dated(RecordedOutcome outcome, long generation) {}
+  public record IdRecord(RecordedOutcome outcome, long generation) {}
 
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
 
-  final SpillableMap<Bytes, Dated> ids;
+  final SpillableMap<Bytes, IdRecord> ids;
 
   /** By cursor and then by key, which is the order of a scan. */
   private final SpillableMap<Bytes, VersionedValue> cells;
@@ -52,7 +52,7 @@ public final class ShardContents {
     return flips;
   }
 
-  public void put(Bytes id, Dated outcome) {
+  public void put(Bytes id, IdRecord outcome) {
     ids.put(id, outcome);
   }
 
@@ -68,7 +68,7 @@ public final class ShardContents {
   }
 
   Optional<RecordedOutcome> outcome(Bytes id) {
-    return Optional.ofNullable(ids.get(id)).map(Dated::outcome);
+    return Optional.ofNullable(ids.get(id)).map(IdRecord::outcome);
   }
 
   Vote vote(Subtransaction subtransaction, VoteEvaluator voteEvaluator) {
@@ -85,7 +85,7 @@ public final class ShardContents {
       heldVote
           .part()
           .claim()
-          .ifPresent(it -> put(it.id(), new Dated(it.outcome(), heldVote.judge().generation())));
+          .ifPresent(it -> put(it.id(), new IdRecord(it.outcome(), heldVote.judge().generation())));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.shard.model;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
@@ -215,10 +216,6 @@ public final class ShardModel implements SharedModel<Object> {
           modelVote.prepare = prepare;
         }
       }
-      case Shard.PrepareInGeneration prepareInGeneration -> {
-        modelHints.tellGenerations();
-        take(prepareInGeneration.prepare(), modelShard, node);
-      }
       case Shard.Withdraw(AttemptId attemptId, int slot, Ref<Shard.Reply> client) ->
           ask(modelShard, attemptId, slot, client).challenged |= modelShard.owns(slot);
       case Shard.Decide(AttemptId attemptId, boolean commit) ->
@@ -370,14 +367,14 @@ public final class ShardModel implements SharedModel<Object> {
       }
     }
     for (Bytes id : actions.among(Bytes.class, shardContents.ids.keys())) {
-      ShardContents.Dated dated = shardContents.ids.get(id);
+      ShardContents.IdRecord idRecord = shardContents.ids.get(id);
       ModelShard owner = splitLineage.ownerOf(Slots.of(id));
-      if (owner.voteEvaluator.mayForget(dated.generation())) {
+      if (owner.voteEvaluator.mayForget(id, idRecord.generation())) {
         actions.may(
             "forget id " + id,
             _ -> {
               shardContents.ids.remove(id);
-              expire(owner, dated.outcome().untilMillis());
+              expire(owner, TransactionIds.deadlineOf(id));
             });
       }
     }

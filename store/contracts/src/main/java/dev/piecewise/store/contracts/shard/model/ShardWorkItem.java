@@ -11,7 +11,6 @@ import java.util.List;
 /** Something that {@link AnyCoordinator} may ask of the shards. */
 public sealed interface ShardWorkItem
     permits ShardWorkItem.Transact,
-        ShardWorkItem.Dated,
         ShardWorkItem.Read,
         ShardWorkItem.Expire,
         ShardWorkItem.Scan,
@@ -39,17 +38,6 @@ public sealed interface ShardWorkItem
                       attemptId, new TransactionAge(age, 0), slots, subtransaction, client))
           .map(prepare -> new Routed(prepare.part().slot(), prepare))
           .toList();
-    }
-  }
-
-  /** An attempt on one shard, which claims an id in this generation only. */
-  record Dated(long stamp, long generation, Subtransaction part) implements ShardWorkItem {
-    @Override
-    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
-      var prepare =
-          new Shard.Prepare(
-              attemptId, new TransactionAge(0, 0), List.of(part.slot()), part, client);
-      return List.of(new Routed(part.slot(), new Shard.PrepareInGeneration(prepare, generation)));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.store.model;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
@@ -18,7 +19,7 @@ public final class SerialStore {
   private final TreeMap<Bytes, VersionedValue> cells;
   private final TreeMap<Bytes, Outcome> outcomes = new TreeMap<>();
 
-  /** Deadlines up to this one have passed for good, since an id with one was forgotten. */
+  /** Deadlines up to this one have passed for good, since an id with that date was forgotten. */
   private long passedMillis = Long.MIN_VALUE;
 
   /** For each id that was answered {@code Expired}, the latest deadline that was refused. */
@@ -50,21 +51,9 @@ public final class SerialStore {
       return Optional.of(same ? outcome.answer() : new CommandResult.IdReused());
     }
     long expired = expiredMillis.getOrDefault(transaction.id(), Long.MIN_VALUE);
-    return transaction.untilMillis() <= Math.max(passedMillis, expired)
+    return transaction.deadlineMillis() <= Math.max(passedMillis, expired)
         ? Optional.of(new CommandResult.Expired())
         : Optional.empty();
-  }
-
-  /** Whether it is a resend whose deadline would outlast the one that is on record. */
-  boolean movesDeadline(RunOnce resend) {
-    Outcome outcome = outcomes.get(resend.id());
-    if (outcome == null || resend.untilMillis() == RunOnce.NO_DEADLINE) {
-      return false;
-    }
-    RunOnce first = outcome.transaction();
-    return first.ops().equals(resend.ops())
-        && (first.untilMillis() == RunOnce.NO_DEADLINE
-            || first.untilMillis() < resend.untilMillis());
   }
 
   public CommandResult record(RunOnce transaction, CommandResult commandResult) {
@@ -74,7 +63,7 @@ public final class SerialStore {
 
   /** From now on, no request with this id and deadline runs. */
   CommandResult expire(RunOnce transaction) {
-    expiredMillis.merge(transaction.id(), transaction.untilMillis(), Math::max);
+    expiredMillis.merge(transaction.id(), transaction.deadlineMillis(), Math::max);
     return new CommandResult.Expired();
   }
 
@@ -82,14 +71,13 @@ public final class SerialStore {
     return outcomes.containsKey(id) ? outcomes.get(id).answer() : new CommandResult.Unknown();
   }
 
-  List<Bytes> ids() {
-    return List.copyOf(outcomes.keySet());
+  /** The only ones that may be forgotten. */
+  List<Bytes> datedIds() {
+    return outcomes.keySet().stream().filter(TransactionIds::isDated).toList();
   }
 
   void forget(Bytes id) {
-    long untilMillis = outcomes.remove(id).transaction().untilMillis();
-    if (untilMillis != RunOnce.NO_DEADLINE) {
-      passedMillis = Math.max(passedMillis, untilMillis);
-    }
+    outcomes.remove(id);
+    passedMillis = Math.max(passedMillis, TransactionIds.deadlineOf(id));
   }
 }

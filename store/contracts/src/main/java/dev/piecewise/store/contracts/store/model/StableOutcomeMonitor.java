@@ -1,4 +1,5 @@
 package dev.piecewise.store.contracts.store.model;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
@@ -14,8 +15,7 @@ import java.util.Optional;
 
 /**
  * Once any reply gives an id's outcome, every later one gives the same, through any coordinator.
- * Where ids can be forgotten, that is promised only of transactions with a deadline, and those may
- * be answered {@code Expired} instead.
+ * Where the retention time can end, a dated id may be answered {@code Expired} or {@code Unknown} instead.
  */
 final class StableOutcomeMonitor implements Monitor {
   private record Caller(Ref<?> client, long tag) {}
@@ -35,7 +35,7 @@ final class StableOutcomeMonitor implements Monitor {
   public void observe(Event event) {
     if (event instanceof Event.Delivered(_, Store.Request request)) {
       var caller = new Caller(request.client(), request.tag());
-      promisedId(request.command())
+      idOf(request.command())
           .ifPresent(id -> open.put(caller, new Asked(id, outcomes.containsKey(id))));
     } else if (event instanceof Event.Sent(Ref<?> client, Store.Reply reply, _)) {
       Asked asked = open.remove(new Caller(client, reply.tag()));
@@ -47,12 +47,10 @@ final class StableOutcomeMonitor implements Monitor {
     }
   }
 
-  private Optional<Bytes> promisedId(Command command) {
+  private static Optional<Bytes> idOf(Command command) {
     return switch (command) {
-      case Command.RunOnce once
-          when !forgets || once.untilMillis() != Command.RunOnce.NO_DEADLINE ->
-          Optional.of(once.id());
-      case Command.Status status when !forgets -> Optional.of(status.id());
+      case Command.RunOnce once -> Optional.of(once.id());
+      case Command.Status status -> Optional.of(status.id());
       default -> Optional.empty();
     };
   }
@@ -64,7 +62,8 @@ final class StableOutcomeMonitor implements Monitor {
       Require.that(first == null || first.equals(commandResult), "an id has one outcome");
     } else if (commandResult instanceof CommandResult.Unknown
         || commandResult instanceof CommandResult.Expired) {
-      Require.that(forgets || !asked.afterOutcome(), "an outcome stays on record");
+      boolean mayBeForgotten = forgets && TransactionIds.isDated(asked.id());
+      Require.that(mayBeForgotten || !asked.afterOutcome(), "an outcome stays on record");
     }
   }
 }

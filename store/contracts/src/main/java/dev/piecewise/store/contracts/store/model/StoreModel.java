@@ -41,7 +41,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
 
   private record Waiting(Command command) implements Stage {}
 
-  /** A decline, or a resend's later deadline. Either binds the id only once it is on record. */
+  /** A decline, which binds the id only once it is on record. */
   private record Recording(RunOnce transaction, CommandResult answer) implements Stage {}
 
   /** A command on the whole keyspace visits each key at a time of its own. */
@@ -61,7 +61,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
 
   /**
    * @param opening every key that a sweep can meet, with what it holds at first
-   * @param forgets whether the retention time of ids can end
+   * @param forgets whether the retention time of dated ids can end
    */
   public StoreModel(Map<Bytes, VersionedValue> opening, boolean forgets) {
     this.store = new SerialStore(opening);
@@ -106,7 +106,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
           });
     }
     if (forgets) {
-      store.ids().forEach(id -> actions.mishap("forget " + id, _ -> store.forget(id)));
+      store.datedIds().forEach(id -> actions.mishap("forget " + id, _ -> store.forget(id)));
     }
   }
 
@@ -131,7 +131,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
           });
     }
     if (stage instanceof Waiting(RunOnce late)
-        && late.untilMillis() != RunOnce.NO_DEADLINE
+        && late.deadlineMillis() != RunOnce.NO_DEADLINE
         && store.status(late.id()) instanceof CommandResult.Unknown) {
       // Clocks may show any time, so this may happen at any time. But it binds every resend.
       actions.mishap(
@@ -162,9 +162,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
   private Stage runOnce(RunOnce transaction) {
     Optional<CommandResult> refusal = store.refusal(transaction);
     if (refusal.isPresent()) {
-      return store.movesDeadline(transaction)
-          ? new Recording(transaction, refusal.get())
-          : new Done(refusal.get());
+      return new Done(refusal.get());
     }
     CommandResult commandResult = store.run(transaction.ops());
     return commandResult instanceof CommandResult.Declined declined
@@ -174,10 +172,7 @@ public final class StoreModel implements SharedModel<Store.Request> {
   }
 
   private CommandResult record(RunOnce transaction, CommandResult commandResult) {
-    Optional<CommandResult> refusal = store.refusal(transaction);
-    return refusal.isEmpty() || store.movesDeadline(transaction)
-        ? store.record(transaction, refusal.orElse(commandResult))
-        : refusal.get();
+    return store.refusal(transaction).orElseGet(() -> store.record(transaction, commandResult));
   }
 
   private Stage visit(Sweeping sweep, Context context) {

@@ -24,10 +24,11 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The renewal of an id that is old enough to be forgotten. Each recording is of a right shard. */
-class RenewalRecordingTest {
+/** An id that is old enough to be forgotten. The recording is of a right shard. */
+class ForgottenIdRecordingTest {
   private static final Ref<?> REPLICA = Shard.REPLICA.at(0, "0");
   private static final Ref<Shard.Reply> CLIENT = Shard.CLIENT.at(0);
+  private static final String OLD = "old@0000000000100";
   private static final Vote YES = new Vote.Yes(List.of());
 
   private final TraceValidator shard =
@@ -44,34 +45,24 @@ class RenewalRecordingTest {
 
   @BeforeEach
   void commitAnIdAndGrowOld() {
-    claim("old", 100, false, YES);
+    claim(OLD, 100, YES);
     log(new Disk.Put(Bytes.of("generation"), new ShardRow.Generation(2, Long.MIN_VALUE)));
   }
 
   @Test
-  void aRenewalExpiresNoDeadline() {
-    claim("old", 200, true, YES);
-    claim("new", 50, false, YES);
+  void aResendThatHasExpiredShowsThatItsIdWasForgotten() {
+    claim(OLD, 100, new Vote.Expired());
     shard.finish();
   }
 
-  /** The batch does not show the deletion if a later claim in it has written the id again. */
-  @Test
-  void aRenewalThatHasExpiredShowsThatItsIdWasForgotten() {
-    var lookup = new Shard.Read(new AttemptId(1, 0, stamp), part("late", 200, false), CLIENT);
-    add(REPLICA, Kind.TOOK, REPLICA, new Shard.Expire(lookup));
-    claim("old", 200, true, new Vote.Expired());
-    shard.finish();
-  }
-
-  private static Subtransaction part(String id, long untilMillis, boolean renews) {
+  private static Subtransaction part(String id, long untilMillis) {
     var recordedOutcome = new RecordedOutcome(Bytes.EMPTY, untilMillis, RecordedOutcome.COMMITTED);
     return new Subtransaction(
-        Optional.of(new Subtransaction.IdClaim(Bytes.of(id), recordedOutcome, renews)), List.of());
+        Optional.of(new Subtransaction.IdClaim(Bytes.of(id), recordedOutcome)), List.of());
   }
 
-  private void claim(String id, long untilMillis, boolean renews, Vote vote) {
-    Subtransaction subtransaction = part(id, untilMillis, renews);
+  private void claim(String id, long untilMillis, Vote vote) {
+    Subtransaction subtransaction = part(id, untilMillis);
     var attemptId = new AttemptId(1, 0, stamp);
     var prepare =
         new Shard.Prepare(
