@@ -223,7 +223,12 @@ public final class BenchCommand implements Callable<Integer> {
     Ledger ledger =
         Exit.onBadInput(
             () -> {
-              return new Ledger(clusterSnapshot.forClients(), accounts, skew, chosenSeed, clusterSnapshot.atlas().config().retention());
+              return new Ledger(
+                  clusterSnapshot.forClients(),
+                  accounts,
+                  skew,
+                  chosenSeed,
+                  clusterSnapshot.atlas().config().retention());
             });
     if (reuse) {
       progress("Reading %,d accounts...".formatted(accounts));

@@ -54,7 +54,13 @@ public final class DemoCommand implements Callable<Integer> {
 
   private Verdict play(LocalCluster cluster) throws IOException, InterruptedException {
     long seed = ThreadLocalRandom.current().nextLong();
-    var ledger = new Ledger(cluster.survey().forClients(), ACCOUNTS, Ledger.ZIPF, seed, cluster.config().retention());
+    var ledger =
+        new Ledger(
+            cluster.survey().forClients(),
+            ACCOUNTS,
+            Ledger.ZIPF,
+            seed,
+            cluster.config().retention());
     out()
         .printf(
             "2. Opening %,d accounts, and offering %d transfers a second, each across shards.%n",

@@ -15,7 +15,8 @@ import java.util.Locale;
  * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
  * @param orphaned those of them that only {@code recover} can decide, since a shard went back in
  *     time and the others have forgotten the transaction
- * @param permanentIds the outcomes of undated ids, which are kept for ever, on the shards that serve
+ * @param permanentIds the outcomes of undated ids, which are kept for ever, on the shards that
+ *     serve
  */
 public record Status(
     List<Node> nodes,
@@ -26,7 +27,7 @@ public record Status(
     @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
     long inDoubt,
     long orphaned,
- long permanentIds) {
+    long permanentIds) {
   /**
    * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
    * also if it answers that its disk hangs.

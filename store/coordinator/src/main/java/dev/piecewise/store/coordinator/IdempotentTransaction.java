@@ -1,9 +1,9 @@
 package dev.piecewise.store.coordinator;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction.IdClaim;
@@ -58,7 +58,9 @@ final class IdempotentTransaction implements CommandHandler {
     long until = proposed.untilMillis();
     // A dated id is kept until its own deadline, even if the request expires sooner.
     long furthest =
-        TransactionIds.isDated(transaction.id()) ? TransactionIds.deadlineOf(transaction.id()) : until;
+        TransactionIds.isDated(transaction.id())
+            ? TransactionIds.deadlineOf(transaction.id())
+            : until;
     if (!overruled && until != RunOnce.NO_DEADLINE) {
       long now = context.clockMillis();
       late = now > until;
@@ -84,7 +86,8 @@ final class IdempotentTransaction implements CommandHandler {
 
   @Override
   public boolean isStale(Context context) {
-    return transaction.staleAtMillis() != RunOnce.NEVER_STALE && context.elapsedMillis() >= transaction.staleAtMillis();
+    return transaction.staleAtMillis() != RunOnce.NEVER_STALE
+        && context.elapsedMillis() >= transaction.staleAtMillis();
   }
 
   @Override

@@ -63,7 +63,8 @@ public final class Participant implements Machine<Object> {
    * @param waiting the requests that wait for keys
    * @param permanentIds the outcomes that are kept for ever
    */
-  public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
+  public record Status(
+      boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
 final class PendingRequest implements RowTask {

@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,10 @@
 package dev.piecewise.store.participant;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
-import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -14,7 +13,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Counts generations, and sweeps away the dated ids and deleted keys that have been kept long enough.
+ * Counts generations, and sweeps away the dated ids and deleted keys that have been kept long
+ * enough.
  *
  * <p>A generation is measured by a {@link SteppedTimer}. So neither a jump of the clock nor a
  * change of leader can make one short. The next leader goes on with the generation, and with the
@@ -40,8 +40,8 @@ final class RetentionSweeper {
   private Bytes sweepFrom;
 
   /**
-   * What {@link Keyspace#datedIdsWritten} was when a sweep of all ids began, if that has found
-   * only permanent ones so far. Otherwise {@link #UNKNOWN}.
+   * What {@link Keyspace#datedIdsWritten} was when a sweep of all ids began, if that has found only
+   * permanent ones so far. Otherwise {@link #UNKNOWN}.
    */
   private long onlyPermanentAt = UNKNOWN;
 
@@ -133,15 +133,15 @@ final class RetentionSweeper {
     boolean seesAll =
         fromTheStart
             && leaderState.writePipeline.uncommitted().stream()
-                .noneMatch(it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent());
+                .noneMatch(
+                    it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent());
     onlyPermanentAt = seesAll ? written : UNKNOWN;
   }
 
   void askForPage(Context context) {
     context.send(
         context.self(Table.REPLICA),
-        new Table.Scan(
-            leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
+        new Table.Scan(leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
   }
 
   /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */

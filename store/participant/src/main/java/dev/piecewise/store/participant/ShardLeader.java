@@ -164,7 +164,7 @@ final class ShardLeader {
         preparedTransactions.inDoubt(),
         preparedTransactions.orphaned(),
         prepareHandler.waiters(),
- leaderState.keyspace.count().permanentIds());
+        leaderState.keyspace.count().permanentIds());
   }
 
   void take(Shard.Request request, Context context) {

@@ -59,7 +59,11 @@ public sealed interface ShardRow extends Table.Sized {
    *     release did not count them, so the {@link RetentionSweeper} adds those that it wrote
    */
   record OutcomeRecord(
-      RecordedOutcome outcome, long generation, Optional<AttemptId> attempt, List<Integer> slots, boolean permanent)
+      RecordedOutcome outcome,
+      long generation,
+      Optional<AttemptId> attempt,
+      List<Integer> slots,
+      boolean permanent)
       implements ShardRow {
     OutcomeRecord asPermanent() {
       return new OutcomeRecord(outcome, generation, attempt, slots, true);
@@ -261,7 +265,12 @@ public sealed interface ShardRow extends Table.Sized {
    * @param permanentIds how many of them are permanent outcomes
    */
   record CopyProgress(
-      SlotRange slots, int child, List<SplitTransfer.ChunkId> labels, Bytes next, long keys, long permanentIds)
+      SlotRange slots,
+      int child,
+      List<SplitTransfer.ChunkId> labels,
+      Bytes next,
+      long keys,
+      long permanentIds)
       implements ShardRow {
     public CopyProgress {
       labels = List.copyOf(labels);

@@ -132,7 +132,9 @@ final class SplitCheckpoint {
   }
 
   private void log(List<SplitTransfer.ChunkId> labels, Bytes next, ShardRow.KeyCount count) {
-    log(new ShardRow.CopyProgress(progress.slots(), progress.child(), labels, next, count.keys(), count.permanentIds()));
+    log(
+        new ShardRow.CopyProgress(
+            progress.slots(), progress.child(), labels, next, count.keys(), count.permanentIds()));
   }
 
   private void log(ShardRow.CopyProgress next) {

@@ -130,7 +130,10 @@ final class SplitChildRecovery {
   }
 
   private void scanFrom(Bytes row, Context context) {
-    Bytes end = atIds ? RowKeys.idsIn(slots.last()).to() : RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
+    Bytes end =
+        atIds
+            ? RowKeys.idsIn(slots.last()).to()
+            : RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
     ask(new Table.Scan(leaderState.reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
   }
 

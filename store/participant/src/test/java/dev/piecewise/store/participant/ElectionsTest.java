@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.table.Table;
@@ -48,7 +48,8 @@ class ElectionsTest {
   @Test
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
     Bytes row = claimADatedId();
-    var young = new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false);
+    var young =
+        new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false);
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);

@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -27,7 +27,8 @@ class ParticipantTest {
   private static final Duration RETENTION = Duration.ofHours(1);
   private static final Bytes KEY = Bytes.of("b");
   private static final Bytes DATED = TransactionIds.dated("{b}", Duration.ofMinutes(20).toMillis());
-  private static final RecordedOutcome NO_DEADLINE = new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
+  private static final RecordedOutcome NO_DEADLINE =
+      new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
   private static final Bytes KEY_ELSEWHERE = Bytes.of("a");
 
   @Test
@@ -76,15 +77,19 @@ class ParticipantTest {
 
     store.simulation.runFor(RETENTION.multipliedBy(4));
     assertThat(store.run(plain)).isEqualTo(new Vote.Known(NO_DEADLINE));
-    assertThat(store.run(claim(KEY_ELSEWHERE, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE.until(1_000)));
-    assertThat(store.tables.getFirst().rows).containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 2));
+    assertThat(store.run(claim(KEY_ELSEWHERE, NO_DEADLINE)))
+        .isEqualTo(new Vote.Known(NO_DEADLINE.until(1_000)));
+    assertThat(store.tables.getFirst().rows)
+        .containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 2));
   }
 
   @Test
   void anUndatedIdOfTheFirstReleaseIsKeptAndComesToBeCounted() {
     SimulatedStore store = store(1);
     var rows = store.tables.getFirst().rows;
-    rows.put(RowKeys.id(KEY), new ShardRow.OutcomeRecord(NO_DEADLINE, 0, Optional.empty(), List.of(), false));
+    rows.put(
+        RowKeys.id(KEY),
+        new ShardRow.OutcomeRecord(NO_DEADLINE, 0, Optional.empty(), List.of(), false));
 
     store.simulation.runFor(RETENTION.multipliedBy(4));
     assertThat(store.run(claim(KEY, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE));
@@ -96,7 +101,9 @@ class ParticipantTest {
     SimulatedStore store = store(1);
     keys(600).forEach(id -> store.run(claim(id, NO_DEADLINE)));
     store.simulation.runFor(RETENTION.multipliedBy(4));
-    assertThat(store.simulation.marked("kept an id for ever")).as("ids that were looked at").isEqualTo(600);
+    assertThat(store.simulation.marked("kept an id for ever"))
+        .as("ids that were looked at")
+        .isEqualTo(600);
 
     long deadline = RETENTION.multipliedBy(5).toMillis();
     Bytes id = TransactionIds.dated("late", deadline);

@@ -1,10 +1,10 @@
 package dev.piecewise.audit.history;
-import java.util.regex.Pattern;
 
 import static java.util.stream.Collectors.joining;
 
 import dev.piecewise.store.client.Reply;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One command and its reply. The times enclose the real ones, and come from one monotonic clock.

@@ -165,7 +165,8 @@ final class IdHistory {
    * Refused for its deadline, which has passed or, by a clock that has jumped back, is too far off.
    */
   private static boolean isUntimely(Exchange exchange) {
-    return isRequest(exchange) && (exchange.command().contains("UNTIL") || exchange.hasDatedId())
+    return isRequest(exchange)
+        && (exchange.command().contains("UNTIL") || exchange.hasDatedId())
         && (exchange.says("EXPIRED") || exchange.says("ERR UNTIL"));
   }
 

@@ -1,8 +1,8 @@
 package dev.piecewise.audit.history;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

@@ -36,7 +36,10 @@ public final class Ledger {
   private final SplittableRandom arrivals;
   private final long[] opening;
 
-  /** The seed fixes the ranking of accounts, their opening balances and the transfers. The cluster's retention time limits their deadlines. */
+  /**
+   * The seed fixes the ranking of accounts, their opening balances and the transfers. The cluster's
+   * retention time limits their deadlines.
+   */
   public Ledger(Cluster cluster, int accounts, double zipfExponent, long seed, Duration retention) {
     this(cluster, accounts, Skew.steady(zipfExponent), seed, retention);
   }
@@ -69,7 +72,12 @@ public final class Ledger {
         (accounts, retryingClient) -> {
           // TXN and not MSET: an MSET in doubt might land late, on top of the first transfers.
           String id =
-              "{" + TransferGenerator.key(accounts.getFirst()) + "}" + transferGenerator.run() + "@" + transferGenerator.deadlines().fresh();
+              "{"
+                  + TransferGenerator.key(accounts.getFirst())
+                  + "}"
+                  + transferGenerator.run()
+                  + "@"
+                  + transferGenerator.deadlines().fresh();
           var command = new ArrayList<>(List.of("TXN", id));
           for (int account : accounts) {
             opening[account] = transferGenerator.openingBalance(account);

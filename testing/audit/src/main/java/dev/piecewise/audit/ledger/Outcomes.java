@@ -2,7 +2,6 @@ package dev.piecewise.audit.ledger;
 
 import dev.piecewise.store.client.Reply;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What clients were told about each transfer, in three bits. Shared by every lane and every load.
@@ -46,7 +45,8 @@ final class Outcomes {
     }
     int index = Math.toIntExact(number);
     if ((commit ? declined : committed).get(index)) {
-      findings.add("transfer " + transferGenerator.name(number) + " was both committed and declined");
+      findings.add(
+          "transfer " + transferGenerator.name(number) + " was both committed and declined");
     } else {
       (commit ? committed : declined).set(index);
     }

@@ -1,11 +1,11 @@
 package dev.piecewise.audit.ledger;
-import java.time.Duration;
 
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.LedgerAccounts;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -87,7 +87,8 @@ final class TransferGenerator {
         to = pays ? to : moved(hottest(), number);
       }
       if (!onOneShard(from, to)) {
-        return new Transfer(name(number), deadlines.of(number), from, to, 1 + random.nextInt(MOST_AMOUNT));
+        return new Transfer(
+            name(number), deadlines.of(number), from, to, 1 + random.nextInt(MOST_AMOUNT));
       }
     }
   }

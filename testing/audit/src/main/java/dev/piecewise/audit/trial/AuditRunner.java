@@ -81,7 +81,13 @@ public final class AuditRunner {
     var cluster =
         new Cluster(List.copyOf(nodes.clients().values()), slot -> first.ownerOf(slot).id());
     retentionSeconds = retentionSecondsOf(cluster);
-    var ledger = new Ledger(cluster, plan.accounts(), Ledger.ZIPF, plan.seed(), Duration.ofSeconds(retentionSeconds));
+    var ledger =
+        new Ledger(
+            cluster,
+            plan.accounts(),
+            Ledger.ZIPF,
+            plan.seed(),
+            Duration.ofSeconds(retentionSeconds));
     ledger.openAccounts();
     int hottestSlot = Cluster.slotOf(ledger.hottestKey());
     Path history = Files.createDirectories(runFolder.history());

@@ -1,8 +1,8 @@
 package dev.piecewise.audit.trial;
-import static java.util.stream.Collectors.toMap;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 
 import dev.piecewise.audit.history.Exchange;
 import dev.piecewise.audit.history.HistoryChecker;
@@ -105,7 +105,8 @@ final class HistoryVerifier {
         .filter(
             each ->
                 !each.missesDatedId()
-                    || each.answeredNanos() - firstSentNanos.get(each.command().get(1)) <= keptNanos)
+                    || each.answeredNanos() - firstSentNanos.get(each.command().get(1))
+                        <= keptNanos)
         .toList();
   }
 
@@ -155,10 +156,10 @@ final class HistoryVerifier {
   /** What the history has too little of. */
   List<String> gaps() {
     return ENOUGH.keySet().stream()
-            .filter(what -> replies.getOrDefault(what, 0L) < ENOUGH.get(what))
-            .map(what -> "there are fewer than %d of %s".formatted(ENOUGH.get(what), what))
-            .sorted()
-            .toList();
+        .filter(what -> replies.getOrDefault(what, 0L) < ENOUGH.get(what))
+        .map(what -> "there are fewer than %d of %s".formatted(ENOUGH.get(what), what))
+        .sorted()
+        .toList();
   }
 
   Report.History summary(double seconds) {

@@ -80,7 +80,8 @@ class LedgerTest {
   void aTransferThatNobodyHeardOfIsNotPaidAgainOnceItsIdIsForgotten() throws Exception {
     try (var bank = new FakeBank(Defect.NONE);
         var retryingClient = new RetryingClient(bank.cluster().nodes(), 0, Duration.ofMinutes(1))) {
-      var transferGenerator = new TransferGenerator(bank.cluster(), 100, Skew.steady(0), 1, Duration.ofHours(1));
+      var transferGenerator =
+          new TransferGenerator(bank.cluster(), 100, Skew.steady(0), 1, Duration.ofHours(1));
       var findings = new Findings();
       var outcomes = new Outcomes(transferGenerator, findings);
       long[] opening = new long[transferGenerator.accounts()];

@@ -1,5 +1,4 @@
 package dev.piecewise.audit.ledger;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -57,7 +57,9 @@ class TransferGeneratorTest {
 
   @Test
   void anotherSeedMakesAnotherAccountTheHottest() {
-    assertThat(new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8, Duration.ofHours(1)).hottest())
+    assertThat(
+            new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8, Duration.ofHours(1))
+                .hottest())
         .isNotEqualTo(transferGenerator.hottest());
   }
 
@@ -66,7 +68,11 @@ class TransferGeneratorTest {
     assertThatThrownBy(
             () ->
                 new TransferGenerator(
-                    new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7, Duration.ofHours(1)))
+                    new Cluster(List.of(), _ -> 0),
+                    1_000,
+                    Skew.steady(Ledger.ZIPF),
+                    7,
+                    Duration.ofHours(1)))
         .hasMessageContaining("two shards");
   }
 

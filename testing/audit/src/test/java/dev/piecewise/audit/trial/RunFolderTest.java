@@ -86,7 +86,10 @@ class RunFolderTest {
   @Test
   void aViolationWithinTheRetentionTimeFailsALongerRun() throws Exception {
     saveRound(
-        0, WRITE + "[2,1,30,[\"GET\",\"x\"],40,null]\n" + forgottenAfter(DATED_ID, RETENTION_SECONDS + 1));
+        0,
+        WRITE
+            + "[2,1,30,[\"GET\",\"x\"],40,null]\n"
+            + forgottenAfter(DATED_ID, RETENTION_SECONDS + 1));
     assertThat(saved(List.of()).judge(List.of()).violations())
         .extracting(Report.Finding::kind)
         .containsExactly("CYCLE");

@@ -97,7 +97,8 @@ class DiagnosisTest {
 
   @Test
   void aFollowerIsJudgedByWhereItsLeaderWasSecondsAgo() {
-    var leader = new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0, 0, 0, Map.of());
+    var leader =
+        new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0, 0, 0, Map.of());
 
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 400))).isEqualTo(WELL);
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 399))).isEqualTo(BEHIND);
@@ -107,8 +108,10 @@ class DiagnosisTest {
 
   @Test
   void aProcessIsFencedAsSoonAsItsLeaderHasRegisteredAnother() {
-    var leader = new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 9, 0, 0, 0, 0, Map.of(1, 8L));
-    var woken = new Replica(0, 5, false, Replica.State.CAUGHT_UP, true, 2, 0, 0, 0, 0, Map.of(1, 1L));
+    var leader =
+        new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 9, 0, 0, 0, 0, Map.of(1, 8L));
+    var woken =
+        new Replica(0, 5, false, Replica.State.CAUGHT_UP, true, 2, 0, 0, 0, 0, Map.of(1, 1L));
 
     assertThat(woken.isFencedBy(leader, 1)).isTrue();
     assertThat(woken.isFencedBy(leader, 2)).isFalse();

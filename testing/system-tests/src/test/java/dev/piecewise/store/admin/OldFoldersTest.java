@@ -1,6 +1,4 @@
 package dev.piecewise.store.admin;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -165,7 +165,8 @@ class OldFoldersTest {
     return outcomes;
   }
 
-  private static void auditBalances(Client client, OldFolder told, Predicate<Transfer> committed) throws Exception {
+  private static void auditBalances(Client client, OldFolder told, Predicate<Transfer> committed)
+      throws Exception {
     var balances = new long[told.accounts()];
     Arrays.fill(balances, told.opening());
     for (Transfer transfer : told.transfers().stream().filter(committed).toList()) {

@@ -74,7 +74,8 @@ class WrongClockTest {
       assertThat(sendEach(cluster, 2, "ahead", farOff)).containsOnly(COMMITTED);
       assertThat(sendEach(cluster, 2, "too-far", farOff))
           .containsOnly(
-              new Reply.Failure("ERR UNTIL or the id's date is further off than the retention time of 8000 ms"));
+              new Reply.Failure(
+                  "ERR UNTIL or the id's date is further off than the retention time of 8000 ms"));
     }
   }
 
@@ -106,7 +107,15 @@ class WrongClockTest {
   private static Reply send(Client client, String id, long until) throws IOException {
     // Every other id is dated, since only those are forgotten.
     boolean dated = id.charAt(id.length() - 1) % 2 == 0;
-    return client.call(List.of("TXN", dated ? id + "@" + until : id, "UNTIL", Long.toString(until), "ADD", "sum", "1"));
+    return client.call(
+        List.of(
+            "TXN",
+            dated ? id + "@" + until : id,
+            "UNTIL",
+            Long.toString(until),
+            "ADD",
+            "sum",
+            "1"));
   }
 
   private static boolean isExpired(Reply reply) {

@@ -1,7 +1,7 @@
 package dev.piecewise.store.contracts.shard;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 
 /**
  * What is on record for a client's id.

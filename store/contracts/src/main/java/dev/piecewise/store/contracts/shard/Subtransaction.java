@@ -18,8 +18,8 @@ public record Subtransaction(Optional<IdClaim> claim, List<Op> ops) {
 
   /**
    * Puts an outcome on record for an id that has none, if the attempt commits. Ids are apart from
-   * keys, but placed as keys are. A decline is recorded by a claim with no operations.
-   * The claim's deadline is no later than that of a dated id.
+   * keys, but placed as keys are. A decline is recorded by a claim with no operations. The claim's
+   * deadline is no later than that of a dated id.
    */
   public record IdClaim(Bytes id, RecordedOutcome outcome) {}
 

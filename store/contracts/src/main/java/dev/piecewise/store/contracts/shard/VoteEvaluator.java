@@ -1,5 +1,4 @@
 package dev.piecewise.store.contracts.shard;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
@@ -7,6 +6,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,15 +18,14 @@ import java.util.function.Function;
 /**
  * What a part means to a shard that does not remember everything, as pure functions.
  *
- * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of dated ids, and the
- * versions of deleted keys, for {@code generationsKept} whole ones. Versions carry the generation
- * in their high bits, so a key whose past is forgotten never repeats one, and a watch fails only if
- * it was touched. If its key is absent and it is older than all that is kept, nobody can tell, and
- * its part is refused.
+ * <p>A shard counts elapsed time in <em>generations</em>. It keeps the outcomes of dated ids, and
+ * the versions of deleted keys, for {@code generationsKept} whole ones. Versions carry the
+ * generation in their high bits, so a key whose past is forgotten never repeats one, and a watch
+ * fails only if it was touched. If its key is absent and it is older than all that is kept, nobody
+ * can tell, and its part is refused.
  *
  * @param expiredBelowMillis claims with an earlier deadline are refused. It only rises, and is
- *     above the deadline of every id that has been forgotten and every claim that has been
- *     refused
+ *     above the deadline of every id that has been forgotten and every claim that has been refused
  */
 public record VoteEvaluator(long generation, int generationsKept, long expiredBelowMillis) {
   /** The most that one part may write. Appends can make that far larger than the request. */

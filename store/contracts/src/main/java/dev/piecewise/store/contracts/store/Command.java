@@ -1,8 +1,8 @@
 package dev.piecewise.store.contracts.store;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import java.util.List;
 
 /** What a client can ask. Any may be answered {@code TryAgain}, and any write {@code InDoubt}. */
@@ -41,7 +41,9 @@ public sealed interface Command {
       this(id, untilMillis, ops, NEVER_STALE);
     }
 
-    /** When it expires. A request may bring the deadline of a dated id forward, but not put it off. */
+    /**
+     * When it expires. A request may bring the deadline of a dated id forward, but not put it off.
+     */
     public long deadlineMillis() {
       return Math.min(untilMillis, TransactionIds.deadlineOf(id));
     }

@@ -1,6 +1,7 @@
 package dev.piecewise.store.coordinator.checks;
-import static dev.piecewise.store.coordinator.checks.CoordinatorWorkload.DEADLINE_MILLIS;
+
 import static dev.piecewise.store.coordinator.checks.CoordinatorWorkload.DATED_ID;
+import static dev.piecewise.store.coordinator.checks.CoordinatorWorkload.DEADLINE_MILLIS;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
@@ -54,14 +55,12 @@ public final class CoordinatorChecks implements Suite {
         CoordinatorScenario.small(CoordinatorWorkload.lateResend())
             .resolving(0)
             .refinement("refines.late-resend")
-            .clockReadings(
-                DEADLINE_MILLIS, DEADLINE_MILLIS + 1)
+            .clockReadings(DEADLINE_MILLIS, DEADLINE_MILLIS + 1)
             .reachesMark(COMMITTED, "answered Expired")
             .search(Search.exhaustive(TIGHT)),
         CoordinatorScenario.small(CoordinatorWorkload.earlyResend())
             .refinement("refines.early-resend")
-            .clockReadings(
-                DEADLINE_MILLIS - 1, DEADLINE_MILLIS)
+            .clockReadings(DEADLINE_MILLIS - 1, DEADLINE_MILLIS)
             .reachesMark(COMMITTED, "answered TooFar")
             .search(Search.exhaustive(TIGHT)),
         resending("moved-deadline", DATED_ID, DEADLINE_MILLIS - 1, 2 * DEADLINE_MILLIS)
@@ -113,7 +112,8 @@ public final class CoordinatorChecks implements Suite {
 
   /** The retention time may end at any step. */
   private static Check resending(String name, String id, long firstMillis, long laterMillis) {
-    return CoordinatorScenario.small(CoordinatorWorkload.movedDeadline(id, firstMillis, laterMillis))
+    return CoordinatorScenario.small(
+            CoordinatorWorkload.movedDeadline(id, firstMillis, laterMillis))
         .forgetting()
         .refinement("refines." + name)
         .reachesMark(COMMITTED)

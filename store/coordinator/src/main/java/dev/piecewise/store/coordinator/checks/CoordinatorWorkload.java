@@ -1,9 +1,9 @@
 package dev.piecewise.store.coordinator.checks;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
@@ -175,7 +175,8 @@ record CoordinatorWorkload(
         1,
         false,
         List.of(
-            List.of(timed, untimed, status(DATED_ID), AUDIT), List.of(timed, reuse, status("{a}2"))));
+            List.of(timed, untimed, status(DATED_ID), AUDIT),
+            List.of(timed, reuse, status("{a}2"))));
   }
 
   /** One id through two coordinators, with a limit on its wait as the door sets one. */

@@ -1,10 +1,9 @@
 package dev.piecewise.store.participant.checks;
-import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -12,6 +11,7 @@ import dev.piecewise.store.contracts.shard.model.AnyDirectory;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,10 @@ record OwnershipStates(ShardMap founding) {
     return view.all(TableModel.class).stream()
         .filter(table -> slotsOf(table).isPresent())
         .allMatch(
-            table -> rowOf(table, ShardRow.KeyCount.class).orElseThrow().equals(new ShardRow.KeyCount(keysIn(table), undatedIdsIn(table))));
+            table ->
+                rowOf(table, ShardRow.KeyCount.class)
+                    .orElseThrow()
+                    .equals(new ShardRow.KeyCount(keysIn(table), undatedIdsIn(table))));
   }
 
   private long undatedIdsIn(TableModel table) {

@@ -1,11 +1,10 @@
 package dev.piecewise.store.participant.checks;
-import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -13,6 +12,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,7 +139,8 @@ public final class ShardStates {
         for (Disk.Row row : before.rows()) {
           if (row.value() instanceof ShardRow.OutcomeRecord id
               && !kept.contains(row.key())
-              && (!TransactionIds.isDated(RowKeys.keyIn(row.key())) || now <= id.generation() + ParticipantPieces.GENERATIONS_KEPT)) {
+              && (!TransactionIds.isDated(RowKeys.keyIn(row.key()))
+                  || now <= id.generation() + ParticipantPieces.GENERATIONS_KEPT)) {
             return false;
           }
         }

@@ -24,7 +24,8 @@ public final class ResultReplies {
       case CommandResult.Expired _ ->
           new RespReply.Problem("EXPIRED the time given by UNTIL or by the id has passed");
       case CommandResult.TooFar(long millis) ->
-          RespReply.error("UNTIL or the id's date is further off than the retention time of " + millis + " ms");
+          RespReply.error(
+              "UNTIL or the id's date is further off than the retention time of " + millis + " ms");
       default -> unsettled(commandResult);
     };
   }

@@ -182,7 +182,13 @@ final class AdminCommands implements AutoCloseable {
                 PlacementDirectory.class,
                 it -> new Duty(it.isServing(), 0, 0, 0))
             : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
-                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned(), votes.permanentIds()));
+                .thenApply(
+                    votes ->
+                        new Duty(
+                            votes.serving(),
+                            votes.undecided(),
+                            votes.orphaned(),
+                            votes.permanentIds()));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
@@ -197,7 +203,7 @@ final class AdminCommands implements AutoCloseable {
                         history.appliedEarlier(group),
                         duty.join().undecided(),
                         duty.join().orphaned(),
-duty.join().permanentIds(),
+                        duty.join().permanentIds(),
                         log.join().registrations().stream()
                             .collect(
                                 Collectors.toMap(

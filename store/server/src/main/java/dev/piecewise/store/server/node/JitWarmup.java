@@ -121,7 +121,8 @@ final class JitWarmup {
   private void composeScene() {
     commands.setLength(0);
     for (int each = 0; each < TRANSFERS_AT_ONCE; each++) {
-      String id = "t" + transfers++ + (each % 2 == 0 ? "" : "@" + (System.currentTimeMillis() + 1_000));
+      String id =
+          "t" + transfers++ + (each % 2 == 0 ? "" : "@" + (System.currentTimeMillis() + 1_000));
       add(
           "TXN",
           id,

@@ -4,14 +4,13 @@ import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Of the attempts that claim an id, at most one commits, however late the others
- * come and whatever has been forgotten.
+ * Of the attempts that claim an id, at most one commits, however late the others come and whatever
+ * has been forgotten.
  */
 public final class ExactlyOnceMonitor implements Monitor {
   private final CommitObserver commitObserver = new CommitObserver();

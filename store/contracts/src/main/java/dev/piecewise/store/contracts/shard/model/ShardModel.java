@@ -1,5 +1,4 @@
 package dev.piecewise.store.contracts.shard.model;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
@@ -13,6 +12,7 @@ import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;

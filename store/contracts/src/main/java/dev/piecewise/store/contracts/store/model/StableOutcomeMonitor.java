@@ -1,11 +1,11 @@
 package dev.piecewise.store.contracts.store.model;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
@@ -15,7 +15,8 @@ import java.util.Optional;
 
 /**
  * Once any reply gives an id's outcome, every later one gives the same, through any coordinator.
- * Where the retention time can end, a dated id may be answered {@code Expired} or {@code Unknown} instead.
+ * Where the retention time can end, a dated id may be answered {@code Expired} or {@code Unknown}
+ * instead.
  */
 final class StableOutcomeMonitor implements Monitor {
   private record Caller(Ref<?> client, long tag) {}
