@@ -131,7 +131,7 @@ final class RequestScheduler {
     runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
     running.put(attemptId.number(), runningRequest);
-    send(runningRequest, calls, context);
+    send(calls, context);
   }
 
   /** A batch that cannot begin soon gives way, while its commands still have time to run apart. */
@@ -387,7 +387,7 @@ final class RequestScheduler {
   private void withdraw(RunningRequest runningRequest, Context context) {
     runningRequest.shardRound.withdraw(context);
     runningRequest.roundTicks = 0;
-    send(runningRequest, runningRequest.shardRound.unanswered(), context);
+    send(runningRequest.shardRound.unanswered(), context);
   }
 
   private void park(RunningRequest runningRequest, int awaitedSlot) {
@@ -432,7 +432,7 @@ final class RequestScheduler {
     return shardRound;
   }
 
-  private void send(RunningRequest runningRequest, List<ShardRound.Call> calls, Context context) {
+  private void send(List<ShardRound.Call> calls, Context context) {
     for (ShardRound.Call call : calls) {
       send(call, context);
     }
