@@ -85,12 +85,6 @@ final class IdempotentTransaction implements CommandHandler {
   }
 
   @Override
-  public boolean isStale(Context context) {
-    return transaction.staleAtMillis() != RunOnce.NEVER_STALE
-        && context.elapsedMillis() >= transaction.staleAtMillis();
-  }
-
-  @Override
   public boolean isWary() {
     return wary;
   }

@@ -140,9 +140,9 @@ class CoordinatorTest {
   void nothingIsLockedElsewhereForAShardWithoutALeader() {
     rig.tell(new Shard.Leader(0, 0, Shard.NO_LEADER));
     rig.ask(TRANSFER);
-    rig.pass(1900);
+    rig.pass(1300);
     assertThat(rig.answers).isEmpty();
-    rig.pass(100);
+    rig.pass(200);
     rig.ask(TRANSFER);
     assertThat(rig.answers)
         .containsExactly(new CommandResult.TryAgain(), new CommandResult.TryAgain());
@@ -158,10 +158,10 @@ class CoordinatorTest {
     rig.ask(TRANSFER);
     rig.ask(TRANSFER);
     vote(0, new Vote.Declined(0, OpFailure.CONDITION));
-    rig.pass(4000);
+    rig.pass(1500);
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     vote(2, Vote.Refused.CONFLICT);
-    rig.pass(1000);
+    rig.pass(500);
     assertThat(rig.answers)
         .containsExactly(
             new CommandResult.TryAgain(),
@@ -413,11 +413,11 @@ class CoordinatorTest {
 
   @Test
   void aTransactionThatHasWaitedForTooLongBeginsNoAttempt() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(0));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 0);
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
     assertThat(rig.sent).isEmpty();
 
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     refuseClaim();
     assertThat(rig.answers)
@@ -428,7 +428,7 @@ class CoordinatorTest {
   @ParameterizedTest
   @ValueSource(strings = {"a new leader", "a split", "silence"})
   void aTransactionThatHasWaitedForTooLongIsWithdrawnAndNotSentAgain(String occasion) {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     switch (occasion) {
       case "a new leader" -> {
@@ -463,7 +463,7 @@ class CoordinatorTest {
   /** As when a clock that was ahead is corrected just as its machine wakes. */
   @Test
   void aClockThatIsSetBackDoesNotMakeATransactionYounger() {
-    rig.ask(once(Command.RunOnce.NO_DEADLINE).staleAt(5));
+    rig.ask(once(Command.RunOnce.NO_DEADLINE), 5);
     rig.pass(5);
     rig.stepClock(-5);
     refuseClaim();

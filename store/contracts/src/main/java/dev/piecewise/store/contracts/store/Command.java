@@ -27,29 +27,16 @@ public sealed interface Command {
    * whatever its deadline.
    *
    * @param untilMillis this request's own deadline. See {@link #deadlineMillis}
-   * @param staleAtMillis by the coordinator's elapsed time, when the request has waited on its node
-   *     for so long that the outcome of a copy might be forgotten before it ran. No attempt begins
-   *     from then on
    */
-  record RunOnce(Bytes id, long untilMillis, List<Op> ops, long staleAtMillis) implements Command {
+  record RunOnce(Bytes id, long untilMillis, List<Op> ops) implements Command {
     /** The {@code untilMillis} of a transaction without a deadline. */
     public static final long NO_DEADLINE = TransactionIds.NO_DEADLINE;
-
-    public static final long NEVER_STALE = Long.MAX_VALUE;
-
-    public RunOnce(Bytes id, long untilMillis, List<Op> ops) {
-      this(id, untilMillis, ops, NEVER_STALE);
-    }
 
     /**
      * When it expires. A request may bring the deadline of a dated id forward, but not put it off.
      */
     public long deadlineMillis() {
       return Math.min(untilMillis, TransactionIds.deadlineOf(id));
-    }
-
-    public RunOnce staleAt(long millis) {
-      return new RunOnce(id, untilMillis, ops, millis);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.piecewise.checker.ModelImplementation;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.store.contracts.store.Command.RunOnce;
+import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StoreModel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -144,11 +145,18 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 1000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.staleResend())
             .splitting()
-            .refinement("refines.stale-resend")
+            .refinement("refines.stale-resend", List.of(CoordinatorWorkload.DEADLINE_MILLIS))
             .clockReadings(0, 1000, 2000)
             .reachesMark(
                 COMMITTED, TRY_AGAIN, "refused: waited for too long", "withdrew an attempt")
             .search(Search.deep(LOOSE, 300, 200)),
+        CoordinatorScenario.large(CoordinatorWorkload.burst())
+            .with(CoordinatorPieces.QUEUEING)
+            .refinement("refines.deadlines", List.of(Store.Request.EXPIRED, 500L, 5000L))
+            .clockReadings(0, 0, 0, 0, 1000)
+            .reachesMark(COMMITTED, IN_DOUBT, "withdrew an attempt")
+            .reachesMark("refused: past its deadline", "refused: after a pause")
+            .search(Search.deep(LOOSE, 500, 200)),
         CoordinatorScenario.large(CoordinatorWorkload.batches())
             .splitting()
             .refinement("refines.batches")

@@ -4,7 +4,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.piecewise.machine.Bytes;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,7 +13,6 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node treats its clients.
  *
- * @param longestWait after which a TXN that has not begun is refused
  * @param isOperatorToken judges the password of {@code AUTH operator}
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param clientMemoryBytes for the requests and replies of all clients together
@@ -22,7 +20,6 @@ import org.slf4j.LoggerFactory;
 public record RespServerSettings(
     InetSocketAddress address,
     boolean allowFlush,
-    Duration longestWait,
     Predicate<Bytes> isOperatorToken,
     NodeAuthenticator prover,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
@@ -38,20 +35,11 @@ public record RespServerSettings(
   public RespServerSettings(
       InetSocketAddress address,
       boolean allowFlush,
-      Duration longestWait,
       Predicate<Bytes> isOperatorToken,
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       long clientMemoryBytes) {
-    this(
-        address,
-        allowFlush,
-        longestWait,
-        isOperatorToken,
-        prover,
-        admin,
-        clientsThatFit(),
-        clientMemoryBytes);
+    this(address, allowFlush, isOperatorToken, prover, admin, clientsThatFit(), clientMemoryBytes);
   }
 
   /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */
