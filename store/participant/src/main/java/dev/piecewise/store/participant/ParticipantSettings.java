@@ -109,7 +109,7 @@ public record ParticipantSettings(
   }
 
   public static ParticipantSettings production(Duration retention) {
-    Duration kept = retention.plus(longestWait(retention));
+    Duration kept = retention.plus(grace(retention));
     // A seal takes up to two and a half periods, so that old attempts are over before their ids go.
     Duration forgettingPeriod = Collections.min(List.of(Duration.ofSeconds(5), kept.dividedBy(3)));
     return new ParticipantSettings(
@@ -122,10 +122,10 @@ public record ParticipantSettings(
   }
 
   /**
-   * How long a transaction with an id may wait on its node and still run. Ids are kept for that
-   * much longer than the retention time.
+   * How much longer than the retention time a dated id is kept, so that a resend which is held up at
+   * the end of that time still gets its outcome.
    */
-  public static Duration longestWait(Duration retention) {
+  public static Duration grace(Duration retention) {
     return Collections.max(List.of(retention.dividedBy(4), Duration.ofSeconds(4)));
   }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Work that takes longer than any one leader lasts. The time is virtual. */
 class ElectionsTest {
   private static final Duration RETENTION = Duration.ofMinutes(10);
-  private static final Duration KEPT = RETENTION.plus(ParticipantSettings.longestWait(RETENTION));
+  private static final Duration KEPT = RETENTION.plus(ParticipantSettings.grace(RETENTION));
   private static final Bytes ID = Bytes.of("b");
   private static final RecordedOutcome OUTCOME =
       new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);

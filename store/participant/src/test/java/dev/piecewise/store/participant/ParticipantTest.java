@@ -40,7 +40,7 @@ class ParticipantTest {
     store.simulation.runFor(Duration.ofMinutes(14));
     assertThat(store.run(claim(DATED, recordedOutcome))).isInstanceOf(Vote.Yes.class);
 
-    store.simulation.runFor(RETENTION.plus(ParticipantSettings.longestWait(RETENTION)));
+    store.simulation.runFor(RETENTION.plus(ParticipantSettings.grace(RETENTION)));
     assertThat(store.run(claim(DATED, recordedOutcome))).isEqualTo(new Vote.Known(recordedOutcome));
 
     store.simulation.runFor(RETENTION.dividedBy(4));
