@@ -122,8 +122,8 @@ public record ParticipantSettings(
   }
 
   /**
-   * How much longer than the retention time a dated id is kept, so that a resend which is held up at
-   * the end of that time still gets its outcome.
+   * How much longer than the retention time a dated id is kept, so that a resend which is held up
+   * at the end of that time still gets its outcome.
    */
   public static Duration grace(Duration retention) {
     return Collections.max(List.of(retention.dividedBy(4), Duration.ofSeconds(4)));
