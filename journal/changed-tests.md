@@ -641,3 +641,15 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | Its second founding is refused by `--found` with all nodes down, where the first start refused it only if others dialled | Stricter: the old test accepted that founding, which was B200. The members must still outlive a rival, and now also serve their data |
 | `OldDeathsTest` has six nodes where it had eight, restarts all of them, and no longer counts absences | Stricter: it is the case that stayed open as B73. Absences are gone |
 | Two tests of `ClusterSnapshotTest`, on awaited nodes and rival histories, are replaced by four on old disks, waiting nodes and `resume`. `DiagnosisTest` passes no number of silent nodes to bear | They tested the reports of `TopologySync`, which is gone |
+## Dated ids
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and checks that wait for an id to be forgotten use dated ids: `ParticipantTest`, `ElectionsTest`, half of the ids of `WrongClockTest`, the participant's workloads and `coordinator.refines.ids` | They demand the same of them. Forgetting any other id is now the bug, which new tests refuse |
+| `ExactlyOnceMonitor` and `StableOutcomeMonitor` cover every id, and the models forget only dated ones. The check of a split's counts covers ids | Stricter |
+| `coordinator.refines.moved-deadline` and `.added-deadline` use a dated id. `.dropped-deadline` and `.undated-id` are new | The model no longer lets a resend with a new deadline run twice |
+| `participant.refines-shard.held-up-copy` sends plain prepares, and must reach a sweep that keeps the id | The same invariant, with no help from the sender |
+| The two tests of prepares that name a generation, and `aRenewalExpiresNoDeadline`, are deleted with their mechanisms. The other case of `RenewalRecordingTest` is in `ForgottenIdRecordingTest` | `anUndatedIdIsNeverForgotten` demands what they were for |
+| `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
+| The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
+| `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |

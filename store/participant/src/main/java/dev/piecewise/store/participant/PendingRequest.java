@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /** A prepare or a read, from its arrival until it neither waits for keys nor holds any. */
 final class PendingRequest implements RowTask {
@@ -67,9 +66,6 @@ final class PendingRequest implements RowTask {
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
-  /** The only generation in which it may claim its id, if it names one. */
-  OptionalLong generation = OptionalLong.empty();
-
   private PendingRequest(
       AttemptId attemptId,
       Rank rank,
@@ -94,12 +90,6 @@ final class PendingRequest implements RowTask {
     var rank = new Rank(prepare.age(), prepare.attempt());
     return new PendingRequest(
         prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
-  }
-
-  static PendingRequest of(Shard.PrepareInGeneration prepareInGeneration) {
-    PendingRequest pendingRequest = of(prepareInGeneration.prepare());
-    pendingRequest.generation = OptionalLong.of(prepareInGeneration.generation());
-    return pendingRequest;
   }
 
   static PendingRequest of(Shard.Read read) {
