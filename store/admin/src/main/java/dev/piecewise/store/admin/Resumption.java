@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Whose disks {@code resume} declares current, as its {@code --json} prints it.
+ * Whose disks {@link ResumeCommand} declares current, as its {@code --json} prints it.
  *
  * @param resumed the nodes that wait. One without a topology has nothing to be believed
  * @param silent the nodes that do not answer, any of which may have a later topology
