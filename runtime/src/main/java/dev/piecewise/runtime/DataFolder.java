@@ -77,9 +77,10 @@ final class DataFolder implements AutoCloseable {
       DurableFiles.occupy(folder);
       lock();
       FolderCopyDetector.requireUnmixed(folder);
-      folderOwnership.claim(
-          Files.notExists(folder.resolve(LOG)) && Files.notExists(folder.resolve(TABLE)));
-      if (replicated) {
+      folderOwnership.claim(!hasStores(folder));
+      if (settings.discardsStores) {
+        quarantine.abandon(List.of(folder.resolve(LOG), folder.resolve(TABLE)));
+      } else if (replicated) {
         quarantine.examineSuspect();
       }
       List<StorageKind> needed = bindings.stream().map(MachineBinding::storage).toList();
@@ -110,6 +111,10 @@ final class DataFolder implements AutoCloseable {
             new StartRefused("Cannot use " + folder + ": " + DurableFiles.explain(e) + ".", e);
       };
     }
+  }
+
+  static boolean hasStores(Path folder) {
+    return !Files.notExists(folder.resolve(LOG)) || !Files.notExists(folder.resolve(TABLE));
   }
 
   private DiskStore open(String name, Opener opener, Salvager salvager) throws IOException {

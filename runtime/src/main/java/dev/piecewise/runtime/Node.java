@@ -57,6 +57,7 @@ public final class Node implements AutoCloseable {
     inboundDispatcher = new InboundDispatcher(machineRegistry, settings.local, nodeHealth);
     network = new Network(settings.network(), codec, inboundDispatcher);
     network.describeAs(settings.details);
+    network.admitBy(settings.admission);
     recorder = settings.recording.map(recordingScope -> record(recordingScope, codec));
     recorder.ifPresent(network::carry);
     settings.peers.forEach(network::meet);
@@ -72,6 +73,11 @@ public final class Node implements AutoCloseable {
    */
   public static Node open(NodeSettings settings, Codec codec, List<MachineBinding> bindings) {
     return new Node(settings, codec, bindings);
+  }
+
+  /** Whether a folder has a log or a table, as it does once a node has opened it. */
+  public static boolean hasStores(Path folder) {
+    return DataFolder.hasStores(folder);
   }
 
   /**
@@ -302,6 +308,11 @@ public final class Node implements AutoCloseable {
   /** See {@link Network#exclude}. It may be called before {@link #start}. */
   public void exclude(IntPredicate peers, Set<Interface<?>> exempt) {
     network.exclude(peers, exempt);
+  }
+
+  /** See {@link Network#reviewPeers}. */
+  public void reviewPeers() {
+    network.reviewPeers();
   }
 
   public boolean isExcluded(int peer) {

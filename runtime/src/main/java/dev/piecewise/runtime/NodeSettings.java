@@ -3,6 +3,7 @@ package dev.piecewise.runtime;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.disk.RocksStore;
 import dev.piecewise.runtime.disk.SharedLog;
+import dev.piecewise.runtime.net.Admission;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.runtime.record.RecordingScope;
@@ -26,6 +27,8 @@ public final class NodeSettings {
   final Map<Integer, InetSocketAddress> peers;
   Optional<RecordingScope> recording = Optional.empty();
   String details = "";
+  Admission admission = Admission.EVERY_PEER;
+  boolean discardsStores;
   int eventLoops = 1;
   boolean replicated;
   Set<Interface<?>> local = Set.of();
@@ -61,6 +64,18 @@ public final class NodeSettings {
   /** What this node adds to its answer when it is asked which cluster it belongs to. */
   public NodeSettings details(String text) {
     details = text;
+    return this;
+  }
+
+  /** Which peers of this cluster the node talks to. By default, every one. */
+  public NodeSettings admission(Admission rule) {
+    admission = rule;
+    return this;
+  }
+
+  /** Has the node set its stores aside in {@link Quarantine} as it opens, and start empty. */
+  public NodeSettings discardingStores(boolean abandoned) {
+    discardsStores = abandoned;
     return this;
   }
 

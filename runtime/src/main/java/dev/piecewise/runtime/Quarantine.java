@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node has set aside as damaged. Nothing reads it again, and only an operator deletes it: if
- * another disk is damaged too, it may hold the last copy of something.
+ * What a node has set aside as damaged or abandoned. Nothing reads it again, and only an operator
+ * deletes it: if another disk is damaged too, it may hold the last copy of something.
  */
 public record Quarantine(Path folder) {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
@@ -38,7 +38,9 @@ public record Quarantine(Path folder) {
   public List<Path> list() throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
       return entries
-          .filter(entry -> entry.getFileName().toString().matches("(log|table)\\.damaged-\\d+"))
+          .filter(
+              entry ->
+                  entry.getFileName().toString().matches("(log|table)\\.(damaged|abandoned)-\\d+"))
           .sorted()
           .toList();
     }
@@ -179,6 +181,19 @@ public record Quarantine(Path folder) {
     warn(place, reason, "all");
   }
 
+  /** Sets aside whole stores whose history the cluster has given up. It may be repeated. */
+  void abandon(List<Path> stores) throws IOException {
+    Files.deleteIfExists(folder.resolve(SUSPECT));
+    for (Path store : stores) {
+      resume(store);
+      if (Files.exists(store)) {
+        Path place = nextPlace(store, "abandoned");
+        rename(store, place);
+        log.warn("Set {} aside, because it is of a history that the cluster has given up.", place);
+      }
+    }
+  }
+
   private static void warn(Path place, String reason, String emptied) {
     log.warn(
         "Set {} aside, because {}. Disks that start empty, and are copied from the other replicas:"
@@ -190,8 +205,12 @@ public record Quarantine(Path folder) {
   }
 
   private Path nextPlace(Path store) {
+    return nextPlace(store, "damaged");
+  }
+
+  private Path nextPlace(Path store, String why) {
     for (int number = 1; ; number++) {
-      Path place = beside(store, ".damaged-" + number);
+      Path place = beside(store, "." + why + "-" + number);
       if (!Files.exists(place)) {
         return place;
       }

@@ -1,5 +1,11 @@
 package dev.piecewise.runtime.disk;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,6 +59,14 @@ public final class DurableFiles {
     }
   }
 
+  /** Gives a file new contents in one step. Only one writer may do so at a time. */
+  public static void replace(Path file, byte[] contents) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.write(draft, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, file, ATOMIC_MOVE);
+    force(file.toAbsolutePath().getParent());
+  }
+
   /** Deletes a folder with all that is in it, if it exists. */
   public static void erase(Path folder) throws IOException {
     if (Files.exists(folder)) {
@@ -75,8 +89,7 @@ public final class DurableFiles {
   public static void probe(Path folder) throws IOException {
     create(folder);
     Path file = folder.resolve("probe");
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       for (var zeros = ByteBuffer.allocate(PROBE_BYTES); zeros.hasRemaining(); ) {
         channel.write(zeros);
       }

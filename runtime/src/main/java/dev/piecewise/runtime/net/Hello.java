@@ -2,20 +2,30 @@ package dev.piecewise.runtime.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piecewise.machine.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.CorruptedFrameException;
 
-/** Who is speaking, and to whom it thinks it speaks. */
-record Hello(String cluster, int from, int to) {
+/**
+ * Who is speaking, to whom it thinks it speaks, and what it shows that node's {@link Admission}.
+ */
+record Hello(String cluster, int from, int to, Bytes credentials) {
   /** Of the frames and the codec's layout. What records may change, the codec says. */
   static final int FORMAT_VERSION = 7;
 
   /** A stranger cannot make a node buffer more than this. */
   static final int MAX_BYTES = 1024;
 
+  Hello(String cluster, int from, int to) {
+    this(cluster, from, to, Bytes.EMPTY);
+  }
+
   ByteBuf toFrame() {
     ByteBuf frame = Frames.begin(Frames.HELLO, MAX_BYTES);
-    frame.writeInt(FORMAT_VERSION).writeInt(from).writeInt(to).writeCharSequence(cluster, UTF_8);
+    frame.writeInt(FORMAT_VERSION).writeInt(from).writeInt(to);
+    frame.writeShort(credentials.length()).writeBytes(credentials.unwrap());
+    frame.writeCharSequence(cluster, UTF_8);
     return Frames.seal(frame);
   }
 
@@ -30,6 +40,7 @@ record Hello(String cluster, int from, int to) {
     }
     int from = frame.readInt();
     int to = frame.readInt();
-    return new Hello(frame.toString(UTF_8), from, to);
+    byte[] credentials = ByteBufUtil.getBytes(frame.readSlice(frame.readUnsignedShort()));
+    return new Hello(frame.toString(UTF_8), from, to, Bytes.wrap(credentials));
   }
 }

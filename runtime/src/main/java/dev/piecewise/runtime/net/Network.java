@@ -31,6 +31,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -102,11 +103,13 @@ public final class Network implements AutoCloseable {
   private final Runnable flushSoon = guarded(this::flushSoon);
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> unflushed = new LinkedHashSet<>();
+  private final Set<PeerConnection> admitted = new LinkedHashSet<>();
   private final ConnectionLimiter connectionLimiter = new ConnectionLimiter();
   private final NameResolver resolver = new NameResolver();
   private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
   private LamportClock clock = LamportClock.NONE;
   private String details = "";
+  private Admission admission = Admission.EVERY_PEER;
   private boolean flushScheduled;
   private volatile long nextComplaintNanos = System.nanoTime();
 
@@ -127,6 +130,29 @@ public final class Network implements AutoCloseable {
    */
   public void describeAs(String text) {
     details = text;
+  }
+
+  /** Called before {@link #listen}. */
+  public void admitBy(Admission rule) {
+    admission = rule;
+  }
+
+  /** Shows each connected peer this node's present credentials, and judges that peer's again. */
+  public void reviewPeers() {
+    try {
+      loop.execute(guarded(() -> List.copyOf(admitted).forEach(PeerConnection::review)));
+    } catch (RejectedExecutionException _) {
+      // The network has been closed, and has no peers.
+    }
+  }
+
+  Admission.Verdict judge(Hello hello) {
+    return admission.judge(hello.from(), hello.credentials());
+  }
+
+  void track(PeerConnection connection, Channel channel) {
+    admitted.add(connection);
+    channel.closeFuture().addListener(_ -> admitted.remove(connection));
   }
 
   ClusterIdQuery.Answer answer() {
@@ -265,19 +291,19 @@ public final class Network implements AutoCloseable {
 
   /** Takes sealed frames from any thread. */
   void dispatch(List<Parcel> parcels) {
-    var admitted = new ArrayList<Parcel>(parcels.size());
+    var reserved = new ArrayList<Parcel>(parcels.size());
     for (Parcel parcel : parcels) {
       if (parcel.peer().reserve(parcel.frame().readableBytes())) {
-        admitted.add(parcel);
+        reserved.add(parcel);
       } else {
         parcel.frame().release();
         count(DROPPED_FOR_SLOW_PEER);
       }
     }
     if (settings.linkDelay().isZero()) {
-      enqueue(admitted);
+      enqueue(reserved);
     } else {
-      loop.schedule(guarded(() -> enqueue(admitted)), settings.linkDelay().toNanos(), NANOSECONDS);
+      loop.schedule(guarded(() -> enqueue(reserved)), settings.linkDelay().toNanos(), NANOSECONDS);
     }
   }
 
@@ -394,8 +420,8 @@ public final class Network implements AutoCloseable {
         : Handshake.dialling(settings.secret(), dialled.node(), Endpoints.ofDialled(channel));
   }
 
-  Hello helloTo(Peer peer) {
-    return new Hello(settings.cluster(), settings.node(), peer.node());
+  Hello helloTo(int peer) {
+    return new Hello(settings.cluster(), settings.node(), peer, admission.credentialsFor(peer));
   }
 
   void vet(Hello hello) {

@@ -31,6 +31,11 @@ final class PeerConnection extends ByteToMessageDecoder {
   private Peer peer;
   private Channel channel;
   private boolean greeted;
+
+  /** The last hellos that were taken and sent. */
+  private Hello theirs;
+
+  private Hello ours;
   private boolean tookFrame;
   private int heldAtSweep;
 
@@ -92,7 +97,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (!handshake.isDone()) {
       handshake.take(frame).ifPresent(channel::writeAndFlush);
       if (handshake.isDone() && dialled) {
-        channel.writeAndFlush(network.helloTo(peer).toFrame());
+        introduce(peer.node());
       }
       return;
     }
@@ -121,26 +126,61 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
       }
       case Frames.PONG -> {}
+      case Frames.HELLO -> admit(Hello.read(frame.readerIndex(frame.readerIndex() - 1)));
       default -> throw new CorruptedFrameException("a frame is of an unknown kind");
     }
   }
 
   private void greet(Hello hello) {
-    network.vet(hello);
+    admit(hello);
     if (!dialled) {
       peer = network.peer(hello.from());
       if (peer.isImpersonatedOn(channel)) {
         throw new CorruptedFrameException("node " + peer.node() + " is alive at another address");
       }
-      channel.writeAndFlush(network.helloTo(peer).toFrame());
-    } else if (hello.from() != peer.node()) {
-      throw new CorruptedFrameException("it is node " + hello.from() + ", not " + peer.node());
     }
+    // A dialler's credentials may have changed since it sent them.
+    introduce(peer.node());
     greeted = true;
+    network.track(this, channel);
     if (peer.hasAddress()) {
       network.crowd().recognized(channel);
     }
     peer.connected(channel);
+  }
+
+  /** Throws unless messages may pass. */
+  private void admit(Hello hello) {
+    network.vet(hello);
+    if (peer != null && hello.from() != peer.node()) {
+      throw new CorruptedFrameException("it is node " + hello.from() + ", not " + peer.node());
+    }
+    theirs = hello;
+    if (network.judge(hello) instanceof Admission.Refused(String reason, boolean answered)) {
+      if (answered) {
+        introduce(hello.from());
+      }
+      throw new CorruptedFrameException(reason);
+    }
+  }
+
+  /** Sends a hello, unless the peer has the same one already. */
+  private void introduce(int node) {
+    Hello hello = network.helloTo(node);
+    if (!hello.equals(ours)) {
+      ours = hello;
+      channel.writeAndFlush(hello.toFrame());
+    }
+  }
+
+  void review() {
+    try {
+      admit(theirs);
+      introduce(peer.node());
+    } catch (CorruptedFrameException refusal) {
+      complain(channel, refusal);
+      channel.close();
+    }
   }
 
   @Override
@@ -148,11 +188,15 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (cause instanceof VirtualMachineError) {
       network.fail(cause);
     } else if (!(cause instanceof IOException)) {
-      network.count("runtime: connections refused");
-      if (network.mayComplain()) {
-        log.warn("Hanging up on {}: {}", context.channel().remoteAddress(), cause.getMessage());
-      }
+      complain(context.channel(), cause);
     }
     context.close();
+  }
+
+  private void complain(Channel refused, Throwable cause) {
+    network.count("runtime: connections refused");
+    if (network.mayComplain()) {
+      log.warn("Hanging up on {}: {}", refused.remoteAddress(), cause.getMessage());
+    }
   }
 }

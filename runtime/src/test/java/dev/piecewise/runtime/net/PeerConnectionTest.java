@@ -3,6 +3,7 @@ package dev.piecewise.runtime.net;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Damage;
@@ -42,6 +43,7 @@ class PeerConnectionTest implements Network.Listener {
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private InetSocketAddress address;
   private Network network;
+  private volatile Bytes password = Bytes.EMPTY;
 
   @BeforeEach
   void listen() throws IOException {
@@ -52,6 +54,18 @@ class PeerConnectionTest implements Network.Listener {
         new Network.Settings(
             "cluster", ByHand.SECRET, 0, address, Duration.ofMillis(200), Duration.ZERO);
     network = new Network(settings, CODEC, this);
+    network.admitBy(
+        new Admission() {
+          @Override
+          public Bytes credentialsFor(int peer) {
+            return password;
+          }
+
+          @Override
+          public Verdict judge(int peer, Bytes credentials) {
+            return credentials.equals(password) ? new Admitted() : new Refused("it differs", true);
+          }
+        });
     network.listen();
   }
 
@@ -96,6 +110,29 @@ class PeerConnectionTest implements Network.Listener {
 
       byte[] expected = frameOf(CODEC.encode(answer));
       assertThat(older.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aPeerThatIsNotAdmittedGetsOnlyTheCredentialsAndDeliversNothing() throws IOException {
+    password = Bytes.of("next");
+
+    assertThat(say(HELLO, frameOf(CODEC.encode(GREETING))))
+        .isEqualTo(bytesOf(new Hello("cluster", 0, 1, password).toFrame()));
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void aConnectedPeerThatIsNoLongerAdmittedIsToldAndHungUpOn() throws IOException {
+    try (var socket = ByHand.proved(new Socket(address.getAddress(), address.getPort()))) {
+      socket.getOutputStream().write(HELLO);
+      socket.getInputStream().skipNBytes(HELLO.length);
+
+      password = Bytes.of("next");
+      network.reviewPeers();
+
+      assertThat(socket.getInputStream().readAllBytes())
+          .isEqualTo(bytesOf(new Hello("cluster", 0, 1, password).toFrame()));
     }
   }
 
