@@ -10,6 +10,7 @@ import dev.piecewise.runtime.net.HandshakesTarget;
 import dev.piecewise.runtime.record.RecordingsTarget;
 import dev.piecewise.store.client.RepliesTarget;
 import dev.piecewise.store.server.command.CommandsTarget;
+import dev.piecewise.store.server.generation.GenerationTarget;
 import dev.piecewise.store.server.node.ChangesTarget;
 import dev.piecewise.store.server.node.ConfigTarget;
 import dev.piecewise.store.server.node.InquiriesTarget;
@@ -33,6 +34,7 @@ public enum Parser {
   TABLES(TablesTarget::new),
   OWNER(OwnerTarget::new),
   WITNESS(WitnessTarget::new),
+  GENERATION(GenerationTarget::new),
   CONFIG(ConfigTarget::new),
   TRACES(TracesTarget::new),
   RECORDINGS(RecordingsTarget::new),

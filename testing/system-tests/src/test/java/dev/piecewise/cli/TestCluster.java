@@ -147,15 +147,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pause(int node) {
-    signal("STOP", node);
+    signal("STOP", cluster.process(node).orElseThrow().pid());
   }
 
   public void resume(int node) {
-    signal("CONT", node);
+    signal("CONT", cluster.process(node).orElseThrow().pid());
   }
 
-  private void signal(String name, int node) {
-    String command = "kill -" + name + " " + cluster.process(node).orElseThrow().pid();
+  public static void signal(String name, long pid) {
+    String command = "kill -" + name + " " + pid;
     uninterrupted(
         () -> assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero());
   }

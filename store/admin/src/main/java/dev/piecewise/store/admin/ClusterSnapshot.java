@@ -6,6 +6,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.server.generation.PeerAddresses;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
@@ -15,6 +16,7 @@ import dev.piecewise.store.server.node.TopologyReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +33,15 @@ import java.util.stream.Stream;
  * @param config with every node that has joined
  * @param atlas the latest that any of them has; the founding one if none answers
  * @param unreached the nodes that gave no answer but are known to run; see {@link #withUnreached}
+ * @param foreign the nodes that answered for the cluster of which this one is a copy. They count as
+ *     silent, so that nothing which is done to the copy reaches them
  */
 public record ClusterSnapshot(
     ClusterConfig config,
     TopologyReport atlas,
     Map<Integer, NodeReport> reports,
-    List<Integer> unreached) {
+    List<Integer> unreached,
+    List<Integer> foreign) {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   /** Learns from one node who the others are. */
@@ -53,12 +58,36 @@ public record ClusterSnapshot(
   public static ClusterSnapshot of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     askAll(given, idsFrom(0, given), patience, reports);
+    var foreign = new ArrayList<>(dropForeign(given, reports));
     TopologyReport topologyReport = latestAtlas(given, patience, reports);
     int known = given.nodes().size();
     ClusterConfig config = given.joinedBy(topologyReport.config());
     reports.keySet().removeIf(id -> config.node(id).removed());
     askAll(config, idsFrom(known, config), patience, reports);
-    return new ClusterSnapshot(config, topologyReport, reports, List.of());
+    foreign.addAll(dropForeign(given, reports));
+    return new ClusterSnapshot(config, topologyReport, reports, List.of(), foreign);
+  }
+
+  /** Drops the nodes that refuse as a copy those which run from the given addresses. */
+  private static List<Integer> dropForeign(ClusterConfig given, Map<Integer, NodeReport> reports) {
+    Map<Integer, Integer> meant = PeerAddresses.of(given.peerAddresses(), Map.of()).described();
+    List<Map<Integer, Integer>> descriptions =
+        reports.values().stream()
+            .map(report -> report.addresses().described())
+            .distinct()
+            .filter(
+                it ->
+                    it.keySet().stream()
+                        .filter(meant::containsKey)
+                        .allMatch(id -> it.get(id).equals(meant.get(id))))
+            .toList();
+    List<Integer> foreign =
+        reports.values().stream()
+            .filter(report -> descriptions.stream().anyMatch(report.addresses()::isCopiedBy))
+            .map(NodeReport::id)
+            .toList();
+    foreign.forEach(reports::remove);
+    return foreign;
   }
 
   /**
@@ -84,7 +113,7 @@ public record ClusterSnapshot(
             .distinct()
             .sorted()
             .toList();
-    return new ClusterSnapshot(config, atlas, reports, heard);
+    return new ClusterSnapshot(config, atlas, reports, heard, foreign);
   }
 
   private List<Integer> silentHeardBy(NodeReport report) {

@@ -11,6 +11,7 @@ import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static dev.piecewise.store.admin.ReplicaCondition.OLD_LOG;
 import static dev.piecewise.store.admin.ReplicaCondition.REMOVED;
 import static dev.piecewise.store.admin.ReplicaCondition.RESTARTED;
+import static dev.piecewise.store.admin.ReplicaCondition.SUPERSEDED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNCORROBORATED;
 import static dev.piecewise.store.admin.ReplicaCondition.UNREACHED;
 import static dev.piecewise.store.admin.ReplicaCondition.WAITING;
@@ -114,7 +115,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
 
   /** Whether most of so many members are on disks that time alone will not make count. */
   boolean needsOperator(int members) {
-    return 2 * among(causes, OLD_DISK, WAITING).size() > members;
+    return 2 * among(causes, OLD_DISK, WAITING, SUPERSEDED).size() > members;
   }
 
   /** While the directory is out, the nodes that answer may all have an old topology, or none. */
@@ -137,6 +138,10 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
   private static String cureForOutage(Map<ReplicaCondition, List<Integer>> causes, int voters) {
     if (causes.containsKey(UNREACHED)) {
       return "It may be serving. " + reachAgain(causes);
+    } else if (causes.containsKey(SUPERSEDED)) {
+      return "Start the nodes that the last recovery has kept, and check the network to them. To go"
+          + " back to these folders instead, stop those nodes for good, and run `recover"
+          + " --accept-data-loss`.";
     } else if (voters == 0) {
       return "No replica is left. Run `recover --accept-data-loss` to start it again, empty.";
     }

@@ -1,22 +1,18 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.runtime.net.ClusterSecret;
-import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.ChangeReport;
 import dev.piecewise.store.server.node.InitialPlacement;
-import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +24,11 @@ import java.util.stream.Stream;
 
 /**
  * Gives every group a leader again: first the directory, which then removes the lost nodes, and
- * then the shards. Each round looks at all survivors and takes the next step that is due, so a
- * recovery that was interrupted can simply be run again.
+ * then the shards. It begins a new generation before it forces any. Each round looks at all
+ * survivors and takes the next step that is due, so a recovery that was interrupted can simply be
+ * run again.
  */
 final class ForcedRecovery {
-  private static final Duration SILENCE = Duration.ofSeconds(10);
   static final Duration PAUSE = Duration.ofMillis(200);
 
   private static final Duration ONE_TRY = Duration.ofSeconds(5);
@@ -68,32 +64,32 @@ final class ForcedRecovery {
   }
 
   private final ClusterSnapshot cluster;
-  private final ClusterSecret clusterSecret;
+  private final Survivors survivors;
+  private final GenerationChange generation;
   private final List<Integer> lost;
   private final Instant deadline;
   private final Listener listener;
   private final Losses losses;
   private final long name = System.currentTimeMillis() << CLOCK_SHIFT;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
+  private final Map<Integer, Instant> waitingSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
 
   /** The latest epoch that any node showed in the round before. */
   private long epochSeen = Long.MAX_VALUE;
 
   /**
-   * The directory is told of the loss even if no node is lost, and even if this run has not forced
+   * The directory is told of a loss even if no node is lost, and even if this run has not forced
    * it, since an interrupted run may have.
    */
   private boolean lossDeclared;
 
+  private boolean lostSplitFound;
+
   /**
-   * Whether this run has restarted the directory without a lost node, and must go through with
-   * that.
+   * Whether this run has begun a generation without the lost nodes, and must go through with that.
    */
   private boolean pastReturn;
-
-  /** A term of the directory above this shows that this run's order to restart it was obeyed. */
-  private long directoryForcedAbove = Long.MAX_VALUE;
 
   /**
    * When the round began. This process may stand still for any time before it acts on that look.
@@ -102,18 +98,18 @@ final class ForcedRecovery {
 
   private boolean membersRestored;
 
-  /** The declaration that has had no outcome yet, or null. */
-  private ChangeSubmission removal;
+  /** By their words, the declarations that have had no outcome yet. */
+  private final Map<List<?>, ChangeSubmission> declarations = new HashMap<>();
 
-  /** The survivors are the nodes that answered the survey. */
   ForcedRecovery(
-      ClusterSnapshot cluster,
-      ClusterSecret clusterSecret,
+      Survivors survivors,
+      GenerationChange generation,
       List<Integer> lost,
       Instant deadline,
       Listener listener) {
-    this.cluster = cluster;
-    this.clusterSecret = clusterSecret;
+    this.cluster = survivors.cluster();
+    this.survivors = survivors;
+    this.generation = generation;
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
@@ -153,6 +149,15 @@ final class ForcedRecovery {
     return states.values().stream().max(Comparator.comparing(RecoveryState::epoch)).orElseThrow();
   }
 
+  /** Whether the directory has been told that its topology may have lost a split. */
+  boolean declareLostSplit() throws InterruptedException {
+    lostSplitFound = true;
+    if (!lossDeclared) {
+      lookAgain();
+    }
+    return lossDeclared;
+  }
+
   /**
    * Takes one more look after {@link #run}. A split that is made again may found its child beside
    * tables that survived, and such a child must be forced too.
@@ -168,12 +173,23 @@ final class ForcedRecovery {
   /** Returns what it is waiting for, or nothing once every group has a leader. */
   private Optional<String> round() throws InterruptedException {
     lookedAtMillis = System.currentTimeMillis();
+    if (!generation.look()) {
+      return Optional.of(
+          "the nodes to agree on their generation. If they never do, start those whose history you"
+              + " give up on empty folders: "
+              + generation.describe());
+    }
     for (int node : cluster.reports().keySet()) {
       states.put(node, ask(node, List.of("LOST"), lost));
     }
-    pastReturn = states.values().stream().anyMatch(this::hasLeftOutALostNode);
+    pastReturn = generation.hasBegun();
     states.values().forEach(this::requireUnheard);
     RecoveryState newest = newest();
+    if (directoryLeads()) {
+      generation.forgetWatch();
+    } else {
+      generation.watchWitness();
+    }
     if (newest.epoch() == Topology.NONE.epoch()) {
       restoreTopology();
       return Optional.of("a topology");
@@ -181,10 +197,13 @@ final class ForcedRecovery {
     requireAccountedFor(newest);
     long needed = Math.min(epochSeen, newest.epoch());
     epochSeen = newest.epoch();
-    if (!states.values().stream().allMatch(state -> state.synced() && state.epoch() >= needed)) {
+    if (!states.values().stream().allMatch(state -> state.epoch() >= needed)) {
       return Optional.of(
           "the nodes to agree on the topology, which they never do if their folders are of"
               + " different histories");
+    }
+    if (!areAllSynced()) {
+      return Optional.of("the nodes to compare their disks with the record");
     }
     List<SurvivingReplicas> leaderless =
         survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
@@ -194,7 +213,13 @@ final class ForcedRecovery {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
     }
-    if (!lossDeclared || !newest.removed().containsAll(lost)) {
+    if (generation.witnessToName().isPresent()) {
+      if (mayGiveUp()) {
+        declare("WITNESS", List.of(generation.witnessToName().get()));
+      }
+      return Optional.of("the directory to take its new witness");
+    }
+    if ((!lossDeclared && mayHaveLostAnything()) || !newest.removed().containsAll(lost)) {
       // The directory agrees only once it has missed the nodes itself. They may wake meanwhile.
       lossDeclared = declare(pastReturn && !lost.isEmpty() ? "ABANDONED" : "LOST", lost);
       return Optional.of("the lost nodes to be removed");
@@ -215,40 +240,85 @@ final class ForcedRecovery {
   }
 
   /**
-   * Whether the directory's log has been restarted without a lost node that the topology gives it.
+   * Whether a step that gives something up may be taken on this round's look. If not, it has begun
+   * the generation for that, which takes so long that the look is stale.
    */
-  private boolean hasLeftOutALostNode(RecoveryState state) {
-    List<Integer> lostHosts =
-        state.groups().stream()
-            .filter(it -> it.group() == ReplicaGroup.DIRECTORY)
-            .flatMap(it -> it.hosts().stream().filter(lost::contains))
-            .toList();
-    return state.replicas().stream()
-        .filter(log -> log.group() == ReplicaGroup.DIRECTORY && log.term() > directoryForcedAbove)
-        .anyMatch(log -> !log.voters().containsAll(lostHosts));
+  private boolean mayGiveUp() throws InterruptedException {
+    if (generation.hasBegun()) {
+      return true;
+    }
+    generation.begin(directoryLeads());
+    return false;
   }
 
-  private void requireOneHistory(SurvivingReplicas survivors) {
-    Instant since = leaderlessSince.get(survivors.group().group());
-    List<List<Integer>> rivals = survivors.rivals();
-    if (!rivals.isEmpty() && since != null && Instant.now().isAfter(since.plus(FAIR_TRY))) {
+  /**
+   * A node's replicas count for nothing until it has compared its disk and topology with the
+   * record. If it cannot, or its topology is the older, it is told to go on as an old disk.
+   */
+  private boolean areAllSynced() throws InterruptedException {
+    List<Integer> waiting =
+        states.keySet().stream().filter(node -> !states.get(node).synced()).toList();
+    waitingSince.keySet().retainAll(waiting);
+    waiting.forEach(node -> waitingSince.putIfAbsent(node, Instant.now()));
+    if (!waiting.isEmpty()
+        && waitingSince.values().stream().allMatch(ForcedRecovery::hasHadAFairTry)
+        && mayGiveUp()) {
+      waiting.forEach(node -> ask(node, List.of("DISTRUST"), List.of()));
+    }
+    return waiting.isEmpty();
+  }
+
+  private static boolean hasHadAFairTry(Instant since) {
+    return since != null && Instant.now().isAfter(since.plus(FAIR_TRY));
+  }
+
+  private boolean directoryLeads() {
+    return directoryLogs().anyMatch(ReplicaLog::leading);
+  }
+
+  private Stream<ReplicaLog> directoryLogs() {
+    return states.values().stream()
+        .flatMap(state -> state.replicas().stream())
+        .filter(log -> log.group() == ReplicaGroup.DIRECTORY);
+  }
+
+  /**
+   * If not, the cluster is healthy and stays as it is. A release without generations may have
+   * forced the directory.
+   */
+  private boolean mayHaveLostAnything() {
+    return !lost.isEmpty()
+        || lostSplitFound
+        || !leaderlessSince.isEmpty()
+        || generation.hasBeenRecovered()
+        || directoryLogs()
+            .flatMap(log -> log.history().origins().stream())
+            .anyMatch(RecoveryPoint::forced);
+  }
+
+  private void requireOneHistory(SurvivingReplicas replicas) {
+    Instant since = leaderlessSince.get(replicas.group().group());
+    List<List<Integer>> rivals = replicas.rivals();
+    if (!rivals.isEmpty() && hasHadAFairTry(since)) {
       throw new Exit(
           Exit.FAILED,
           ("the replicas of group %s on nodes %s and %s have different histories, as after a"
                   + " restore. Move the folders of the history that you give up away, start their"
                   + " nodes on empty ones, and run recover again.")
               .formatted(
-                  ReplicaGroup.nameOf(survivors.group().group()),
+                  ReplicaGroup.nameOf(replicas.group().group()),
                   rivals.getFirst(),
                   rivals.getLast()));
     }
   }
 
   /** No node has a copy of its own, so it is read from the directory's best replica. */
-  private void restoreTopology() {
+  private void restoreTopology() throws InterruptedException {
     List<Integer> nodes = List.copyOf(states.keySet());
     SurvivingReplicas directory = survivorsOf(new GroupHosts(ReplicaGroup.DIRECTORY, nodes, null));
-    if (directory.nodes().equals(nodes)) {
+    if (!directory.nodes().equals(nodes)) {
+      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
+    } else if (mayGiveUp()) {
       int from =
           directory
               .best()
@@ -262,8 +332,6 @@ final class ForcedRecovery {
               .node();
       listener.restoringTopology(from);
       ask(from, List.of("CHART"), List.of());
-    } else {
-      nodes.forEach(node -> ask(node, List.of("OPEN"), List.of()));
     }
   }
 
@@ -291,18 +359,17 @@ final class ForcedRecovery {
   }
 
   /** Returns whether the directory has taken the declaration. */
-  private boolean declare(String verb, List<Integer> nodes) throws InterruptedException {
-    if (removal == null) {
-      removal =
-          new ChangeSubmission(
-              Stream.concat(Stream.of(verb), nodes.stream()).toList(), clusterSecret);
-    }
-    ChangeReport changeReport = removal.put(cluster, ONE_TRY);
+  private boolean declare(String verb, List<?> subjects) throws InterruptedException {
+    List<?> words = Stream.concat(Stream.of(verb), subjects.stream()).toList();
+    ChangeReport changeReport =
+        declarations
+            .computeIfAbsent(words, _ -> new ChangeSubmission(words, survivors.secret()))
+            .put(cluster, ONE_TRY);
     if (changeReport.result() == ChangeReport.State.PENDING) {
       return false;
     }
     ChangeSubmission.requireDone(changeReport);
-    removal = null;
+    declarations.remove(words);
     return true;
   }
 
@@ -342,13 +409,13 @@ final class ForcedRecovery {
   }
 
   /** The directory gives a shard with no survivor new nodes, but cannot do that for itself. */
-  private void recoverDirectory(SurvivingReplicas directory, RecoveryState newest) {
+  private void recoverDirectory(SurvivingReplicas directory, RecoveryState newest)
+      throws InterruptedException {
     if (!lost.containsAll(directory.group().hosts())) {
-      if (isDue(directory)) {
+      if (isDue(directory) && mayGiveUp()) {
         force(directory);
-        directoryForcedAbove = Math.min(directoryForcedAbove, highestFor(directory));
         lossDeclared = false;
-        removal = null;
+        declarations.clear();
       }
     } else if (states.values().stream().allMatch(state -> state.epoch() == newest.epoch())) {
       List<Integer> members =
@@ -359,7 +426,9 @@ final class ForcedRecovery {
       if (members.isEmpty()) {
         throw new Exit(Exit.FAILED, "no surviving node may hold the directory.");
       }
-      ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
+      if (mayGiveUp()) {
+        ask(members.getFirst(), List.of("DIRECTORY", newest.epoch()), members);
+      }
     }
   }
 
@@ -390,7 +459,8 @@ final class ForcedRecovery {
   }
 
   /** A shard resolves its attempts as soon as it leads, so all that may be lost is listed first. */
-  private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest) {
+  private void recoverShards(List<SurvivingReplicas> leaderless, RecoveryState newest)
+      throws InterruptedException {
     List<SurvivingReplicas> intact =
         leaderless.stream()
             .filter(shard -> shard.loss() == Loss.NONE_EXPECTED && shard.awaited().isEmpty())
@@ -404,6 +474,9 @@ final class ForcedRecovery {
     leaderless.stream()
         .filter(shard -> shard.awaited().stream().anyMatch(first::contains))
         .forEach(shard -> leaderlessSince.remove(shard.group().group()));
+    if (leaderless.stream().anyMatch(this::isDue) && !mayGiveUp()) {
+      return;
+    }
     if (!intact.isEmpty()) {
       intact.stream().filter(this::isDue).forEach(this::force);
     } else if (leaderless.stream().noneMatch(SurvivingReplicas::mayRecoverByItself)) {
@@ -435,32 +508,29 @@ final class ForcedRecovery {
         .isEmpty();
   }
 
-  private boolean isDue(SurvivingReplicas survivors) {
-    Instant since = leaderlessSince.get(survivors.group().group());
+  private boolean isDue(SurvivingReplicas replicas) {
+    Instant since = leaderlessSince.get(replicas.group().group());
     boolean allSeen =
-        survivors.group().hosts().stream()
-            .allMatch(node -> !states.containsKey(node) || survivors.nodes().contains(node));
-    return since != null
-        && Instant.now().isAfter(since.plus(FAIR_TRY))
-        && allSeen
-        && survivors.best().isPresent();
+        replicas.group().hosts().stream()
+            .allMatch(node -> !states.containsKey(node) || replicas.nodes().contains(node));
+    return hasHadAFairTry(since) && allSeen && replicas.best().isPresent();
   }
 
-  private void force(SurvivingReplicas survivors) {
-    int group = survivors.group().group();
-    ReplicaLog best = survivors.best().orElseThrow();
-    listener.forcing(new Forced(group, best.node(), survivors.nodes(), survivors.loss()));
-    String step = survivors.needsSalvage() ? "SALVAGE" : "FORCE";
+  private void force(SurvivingReplicas replicas) {
+    int group = replicas.group().group();
+    ReplicaLog best = replicas.best().orElseThrow();
+    listener.forcing(new Forced(group, best.node(), replicas.nodes(), replicas.loss()));
+    String step = replicas.needsSalvage() ? "SALVAGE" : "FORCE";
     ask(
         best.node(),
-        List.of(step, group, best.term(), best.stored(), highestFor(survivors)),
-        survivors.nodes());
+        List.of(step, group, best.term(), best.stored(), highestFor(replicas)),
+        replicas.nodes());
     leaderlessSince.remove(group);
   }
 
-  /** Another recovery may be known only to folders that are not here. The clock orders the two. */
-  private long highestFor(SurvivingReplicas survivors) {
-    return Math.max(survivors.highestNumber(), lookedAtMillis << CLOCK_SHIFT);
+  /** The clock keeps positions that the lost replicas may have reached from being used again. */
+  private long highestFor(SurvivingReplicas replicas) {
+    return Math.max(replicas.highestNumber(), lookedAtMillis << CLOCK_SHIFT);
   }
 
   private RecoveryState ask(int node, List<?> step, List<Integer> nodes) {
@@ -468,17 +538,7 @@ final class ForcedRecovery {
   }
 
   private <T> T call(int node, List<?> step, Class<T> answer) {
-    var command = new ArrayList<>(List.of("PIECEWISE", "RECOVER"));
-    step.forEach(word -> command.add(word.toString()));
-    try (var client =
-        Operators.connect(cluster.config().node(node).client(), clusterSecret, SILENCE)) {
-      Reply reply = client.call(command);
-      if (reply instanceof Reply.Bulk(String json)) {
-        return Json.readReply(json, answer);
-      }
-      throw new Exit(Exit.FAILED, "node " + node + " refuses the recovery: " + reply + ".");
-    } catch (IOException _) {
-      throw new Exit(Exit.FAILED, "node " + node + " has stopped answering. Run recover again.");
-    }
+    return survivors.call(
+        node, Stream.concat(Stream.of("RECOVER"), step.stream()).toList(), answer);
   }
 }

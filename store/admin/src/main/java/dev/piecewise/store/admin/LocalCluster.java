@@ -99,7 +99,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       throws IOException, InterruptedException {
     in(folder);
     try (var _ = folder.lock()) {
-      LocalCluster cluster = in(folder);
+      LocalCluster cluster = in(folder).requireOwnNodes();
       cluster.heapFor(count, count);
       int first = cluster.config.nodes().size();
       for (int id = first; id < first + count; id++) {
@@ -290,20 +290,28 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  /** The original of a copied folder has its name and its ports, and answers in its place. */
   private List<Integer> silentAmong(List<Integer> ids) {
     Map<Integer, NodeReport> reports = ClusterSnapshot.reportsOf(config, ids);
-    reports.forEach(
-        (id, report) -> {
-          if (!report.data().equals(folder.data(id).toString())
-              && !new NodeProcess(folder, id).isFolderInUse()) {
-            throw new Exit(
-                Exit.BAD_INPUT,
-                "the port of node %d is in use by the node that runs on %s: stop that first."
-                    .formatted(id, report.data()));
-          }
-        });
+    reports.values().forEach(this::requireOwn);
     return ids.stream().filter(id -> !reports.containsKey(id)).toList();
+  }
+
+  /** Ends the verb if it would reach the original of a copied folder. */
+  LocalCluster requireOwnNodes() {
+    silentAmong(
+        config.ids().stream().filter(id -> !new NodeProcess(folder, id).isFolderInUse()).toList());
+    return this;
+  }
+
+  /** The original of a copied folder has its name and its ports, and answers in its place. */
+  private void requireOwn(NodeReport report) {
+    if (!report.data().equals(folder.data(report.id()).toString())
+        && !new NodeProcess(folder, report.id()).isFolderInUse()) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the port of node %d is in use by the node that runs on %s: stop that first."
+              .formatted(report.id(), report.data()));
+    }
   }
 
   /**

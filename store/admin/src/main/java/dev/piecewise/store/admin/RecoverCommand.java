@@ -2,16 +2,19 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,6 +42,13 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(names = "--accept-data-loss", description = "Without this, nothing is changed.")
   private boolean accepted;
+
+  @Option(
+      names = "--witness",
+      paramLabel = "FOLDER",
+      description =
+          "The witness from now on, or none: for a copy of a cluster, or if the witness is lost.")
+  private String witness;
 
   @Mixin private TargetOptions target;
 
@@ -105,7 +115,14 @@ public final class RecoverCommand implements Callable<Integer> {
           }
         };
     ClusterSecret clusterSecret = target.secret();
-    var recovery = new ForcedRecovery(cluster, clusterSecret, lost, deadline, listener);
+    Consumer<String> say =
+        line -> {
+          progress.println(line);
+          progress.flush();
+        };
+    var survivors = new Survivors(cluster, clusterSecret);
+    var generation = new GenerationChange(survivors, newWitness(cluster), say);
+    var recovery = new ForcedRecovery(survivors, generation, lost, deadline, listener);
     recovery.run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
@@ -117,15 +134,7 @@ public final class RecoverCommand implements Callable<Integer> {
     progress.println("Every shard has a leader.");
     progress.flush();
     ShardReconciliation.Report reconciliation =
-        ShardReconciliation.run(
-            cluster,
-            clusterSecret,
-            recovery,
-            deadline,
-            line -> {
-              progress.println(line);
-              progress.flush();
-            });
+        ShardReconciliation.run(cluster, clusterSecret, recovery, deadline, say);
     if (json) {
       out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
     } else if (reconciliation.done()) {
@@ -136,6 +145,14 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     awaitDropOfRemoved(cluster, deadline);
     return Exit.HELD;
+  }
+
+  private Optional<String> newWitness(ClusterSnapshot cluster) {
+    List<Path> dataFolders =
+        cluster.reports().values().stream().map(it -> Path.of(it.data())).toList();
+    return Optional.ofNullable(witness)
+        .map(given -> WitnessArgument.folderOf(given, dataFolders))
+        .map(folder -> folder.map(target::locationOf).orElse(Witness.NONE));
   }
 
   /** Until then, a restart of a group that was not forced would wait for its removed member. */
@@ -170,6 +187,16 @@ public final class RecoverCommand implements Callable<Integer> {
         throw new Exit(
             Exit.BAD_INPUT, "other nodes hear from node " + node + ", so it is not lost.");
       }
+    }
+    List<Integer> foreign =
+        cluster.foreign().stream().filter(node -> !lost.contains(node)).toList();
+    if (!foreign.isEmpty()) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          ("nodes %s know their peers at other addresses, so the others are taken for a copy of"
+                  + " their cluster. Describe every node at its new address, or name those that"
+                  + " have no copy in --lost. Nothing has changed.")
+              .formatted(foreign));
     }
     List<Integer> away =
         cluster.config().ids().stream()

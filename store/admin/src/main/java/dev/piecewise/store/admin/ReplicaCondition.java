@@ -17,6 +17,7 @@ public enum ReplicaCondition {
   /** It gives this machine no answer, but other nodes hear from it. */
   UNREACHED("running, but out of reach from here"),
   DISK_HUNG("waiting for a disk that hangs"),
+  SUPERSEDED("on a folder from before the last recovery"),
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
   OLD_DISK("on a disk that has gone back"),
@@ -45,6 +46,8 @@ public enum ReplicaCondition {
     Optional<Replica> copy = Optional.ofNullable(byNode.get(node.id()));
     if (node.diskHung()) {
       return DISK_HUNG;
+    } else if (node.generation().isSuperseded()) {
+      return SUPERSEDED;
     } else if (copy.isEmpty()) {
       return NOT_STARTED;
     }

@@ -28,6 +28,12 @@ record Resumption(List<Integer> resumed, List<Integer> silent, List<Integer> old
 
   /** Why no node may be resumed now, as a sentence. A few seconds may end each cause. */
   static Optional<String> objectionIn(ClusterSnapshot cluster) {
+    List<Integer> superseded = those(cluster, it -> it.generation().isSuperseded());
+    if (!superseded.isEmpty()) {
+      return Optional.of(
+          "the folder of %s is from before the last recovery: see status."
+              .formatted(Diagnosis.name(superseded)));
+    }
     long latest = latestEpochIn(cluster);
     List<Integer> behind = those(cluster, it -> waits(it) && it.epoch() < latest);
     if (!behind.isEmpty()) {

@@ -102,7 +102,7 @@ final class ShardReconciliation {
           return report(null);
         }
         for (UnrecordedSplit split : answer.get().unrecordedSplits()) {
-          Optional<String> refusal = order(split);
+          Optional<String> refusal = recovery.declareLostSplit() ? order(split) : Optional.empty();
           if (refusal.isPresent()) {
             return report(refusal.get());
           }

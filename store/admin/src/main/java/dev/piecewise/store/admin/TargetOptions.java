@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
+import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
@@ -20,7 +21,7 @@ public final class TargetOptions extends FolderOption {
 
   public ClusterConfig config() {
     if (connect == null) {
-      return LocalCluster.in(folder()).config();
+      return LocalCluster.in(folder()).requireOwnNodes().config();
     }
     if (dir != null) {
       throw new Exit(Exit.BAD_INPUT, "give --dir or --connect, not both.");
@@ -38,9 +39,14 @@ public final class TargetOptions extends FolderOption {
     return connect == null ? Optional.of(LocalCluster.in(folder())) : Optional.empty();
   }
 
+  /** A witness, as the cluster's nodes are to spell it. */
+  String locationOf(Path witness) {
+    return local().map(it -> it.folder().locationOf(witness)).orElseGet(witness::toString);
+  }
+
   Status status() {
     return connect == null
-        ? LocalCluster.in(folder()).diagnose()
+        ? LocalCluster.in(folder()).requireOwnNodes().diagnose()
         : ClusterSnapshot.of(config()).forDiagnosis().status();
   }
 }

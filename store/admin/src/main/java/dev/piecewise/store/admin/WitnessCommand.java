@@ -34,7 +34,7 @@ public final class WitnessCommand implements Callable<Integer> {
     List<Path> dataFolders =
         cluster.reports().values().stream().map(report -> Path.of(report.data())).toList();
     Optional<Path> folder = WitnessArgument.folderOf(given, dataFolders);
-    String location = folder.map(this::locationOf).orElse(Witness.NONE);
+    String location = folder.map(change.target()::locationOf).orElse(Witness.NONE);
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     } else if (cluster.status().directoryLeader() == null && Resumption.isNeededIn(cluster)) {
@@ -52,10 +52,6 @@ public final class WitnessCommand implements Callable<Integer> {
             folder
                 .map(it -> "The witness is " + it + ".")
                 .orElse("The cluster has no witness: a restart of all nodes waits for resume."));
-  }
-
-  private String locationOf(Path folder) {
-    return change.local().map(it -> it.folder().locationOf(folder)).orElseGet(folder::toString);
   }
 
   private static void requireNone(SortedMap<Integer, String> problems) {

@@ -87,7 +87,7 @@ public final class DirectoryProtocol {
    * What a committed chart has beyond some epoch.
    *
    * @param fingerprint that of the whole chart, which a receiver must arrive at
-   * @param leader the directory's leader, or {@link #HEARSAY}. A host names it only to outsiders
+   * @param leader the directory's leader, or {@link #HEARSAY}
    * @param freshFor no later chart had been shown to anyone when this incarnation started
    */
   public record TopologyUpdate(
@@ -156,6 +156,12 @@ public final class DirectoryProtocol {
    * and topology are the latest. It holds only for the start and the topology that were looked at.
    */
   public record Resume(long start, long epoch) implements ToNodeAgent {}
+
+  /**
+   * From a recovery, which has chosen this node's topology: go on without the record. A disk that
+   * has not been compared with it is taken to have gone back.
+   */
+  public record Distrust() implements ToNodeAgent {}
 
   /** From an operator: these nodes are lost for good, so their answers are not awaited. */
   public record NodesLost(List<Integer> nodes) implements ToNodeAgent {

@@ -88,6 +88,18 @@ final class DiskMarks {
     }
   }
 
+  /** Unless the disk has been compared, takes it to be behind a start that it does not know. */
+  void distrust(Context context) {
+    if (verdict == DiskVerdict.WAITING && !history.isErased()) {
+      long unknown = ~context.incarnation();
+      compare(
+          List.of(
+              new DiskMark(
+                  context.self().node(), history.lastSerial() + 1, unknown, Long.MAX_VALUE)),
+          context);
+    }
+  }
+
   /** The directory has logged this start, so the disk is now the node's own. */
   void onLogged() {
     if (history.isErased()) {

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
@@ -43,11 +42,9 @@ import java.util.TreeSet;
  * replica is told that it is {@linkplain ReplicaLifecycle.ListedInTopology listed} only once the
  * node has passed its {@link RestartCheck}.
  *
- * <p>A disk may even be from a history that the cluster has abandoned. {@link TopologyTimelines}
- * keep its chart from spreading, and the directory then has it replaced. If a recovery has left
- * whole nodes behind, those may have a directory too. They are {@linkplain Topology#isOutsider
- * outsiders}. What they say of the history that was given up is ignored, and they are sent to the
- * true directory.
+ * <p>No node of another generation reaches this one. But disks may go back unnoticed, together with
+ * the witness or without one, and a disk of the history that they gave up may turn up later. {@link
+ * TopologyTimelines} keep its topology from spreading, and the directory then has it replaced.
  */
 public final class NodeAgent implements Machine<Object> {
   /** What a host serves, the main interface first. */
@@ -101,9 +98,6 @@ public final class NodeAgent implements Machine<Object> {
   private final LocalReplicas localReplicas = new LocalReplicas();
   private final DependencyVerifier dependencyVerifier = new DependencyVerifier();
   private final RollbackDetector rollbackDetector = new RollbackDetector();
-
-  /** The outsiders that it has heard of since the last tick. */
-  private final TreeSet<Integer> outsiders = new TreeSet<>();
 
   private Topology topology = Topology.NONE;
   private long durable = Topology.NONE.epoch();
@@ -183,7 +177,7 @@ public final class NodeAgent implements Machine<Object> {
       restartCheck.beginAsFounder(topology, context);
     }
     report(context);
-    tellOutsiders(context);
+    tellRemovedNodes(context);
     context.setTimer(new Tick(), settings.tick());
   }
 
@@ -193,10 +187,10 @@ public final class NodeAgent implements Machine<Object> {
       return;
     }
     switch (message) {
-      case DirectoryProtocol.TopologyUpdate topologyUpdate -> hearLeader(topologyUpdate, context);
+      case DirectoryProtocol.TopologyUpdate topologyUpdate -> hear(topologyUpdate, context);
       case DirectoryProtocol.MarkOnRecord(long asker, var mark, var news) -> {
-        boolean caughtUp = hearLeader(news, context);
-        if (asker == start && !replaced && !isGivenUp(news.leader(), news)) {
+        boolean caughtUp = hear(news, context);
+        if (asker == start && !replaced) {
           boolean wasReporting = restartCheck.markToReport().isPresent();
           restartCheck.hearDirectory(mark, caughtUp, context);
           settle(context);
@@ -211,13 +205,8 @@ public final class NodeAgent implements Machine<Object> {
             .ifPresent(changes -> adopt(changes, topologyTimelines, context));
         settle(context);
       }
-      case DirectoryProtocol.TopologyReply reply when isGivenUp(reply.node(), reply.news()) ->
-          outsiders.add(reply.node());
       case DirectoryProtocol.TopologyReply reply -> hear(reply.news(), context);
       case DirectoryProtocol.TopologyQuery(int node, long known) -> {
-        if (topology.isRecovered() && topology.isOutsider(node)) {
-          outsiders.add(node);
-        }
         var reply = new DirectoryProtocol.TopologyReply(context.self().node(), hearsay(known));
         context.send(DirectoryProtocol.HOST.at(node), reply);
         if (known > topology.epoch()) {
@@ -229,12 +218,14 @@ public final class NodeAgent implements Machine<Object> {
           resume(context);
         }
       }
-      case DirectoryProtocol.NodesLost(List<Integer> nodes) -> {
-        rollbackDetector.stopWaitingFor(nodes);
-        if (restartCheck.problem().isPresent()) {
+      case DirectoryProtocol.Distrust() -> {
+        if (!topology.equals(Topology.NONE)) {
+          diskMarks.distrust(context);
           resume(context);
         }
       }
+      case DirectoryProtocol.NodesLost(List<Integer> nodes) ->
+          rollbackDetector.stopWaitingFor(nodes);
       case DirectoryProtocol.ReplaceDirectory(long epoch, List<Integer> members)
           when epoch == topology.epoch()
               && members.stream().allMatch(id -> topology.member(id).isPresent()) -> {
@@ -332,7 +323,7 @@ public final class NodeAgent implements Machine<Object> {
         if (!diskMarks.advance(context)) {
           report(context);
         }
-        tellOutsiders(context);
+        tellRemovedNodes(context);
         restartCheck.tick(topology, context);
         if (reportedTo == DirectoryProtocol.HEARSAY) {
           askAround(context);
@@ -343,40 +334,7 @@ public final class NodeAgent implements Machine<Object> {
     }
   }
 
-  /**
-   * Whether a recovery has left this node behind, with the history that the news is of. Its id may
-   * have gone to another node since.
-   */
-  private boolean isGivenUp(int node, DirectoryProtocol.TopologyUpdate topologyUpdate) {
-    if (node == DirectoryProtocol.HEARSAY || !topology.isRecovered()) {
-      return false;
-    }
-    return topology.isRemoved(node)
-        || (topologyTimelines.wasForcedSince(topologyUpdate.eras())
-            && topology
-                .member(node)
-                .filter(known -> !isElsewhereIn(topologyUpdate.changes(), known))
-                .isEmpty());
-  }
-
-  private static boolean isElsewhereIn(Topology other, ClusterMember known) {
-    return other.members().stream()
-        .anyMatch(it -> it.id() == known.id() && !it.addresses().equals(known.addresses()));
-  }
-
   /** Returns whether its topology is now at least as recent as the news. */
-  private boolean hearLeader(DirectoryProtocol.TopologyUpdate news, Context context) {
-    if (isGivenUp(news.leader(), news)) {
-      outsiders.add(news.leader());
-      return false;
-    }
-    news.changes().group(ReplicaGroup.DIRECTORY).stream()
-        .flatMap(directory -> directory.hosts().stream())
-        .filter(node -> isGivenUp(node, news))
-        .forEach(outsiders::add);
-    return hear(news, context);
-  }
-
   private boolean hear(DirectoryProtocol.TopologyUpdate topologyUpdate, Context context) {
     boolean isFresh = topologyUpdate.freshFor().equals(Optional.of(context.incarnation()));
     boolean overrules =
@@ -530,17 +488,14 @@ public final class NodeAgent implements Machine<Object> {
 
   /**
    * A removed node may boot from an old disk on which it knows only other removed nodes, and would
-   * then take the silence for a power cut. Every host tells it, since it may reach only one. A node
-   * of a history that was given up believes only the directory, so it is told where that is.
+   * then take the silence for a power cut. Every node tells it, since it may reach only one.
    */
-  private void tellOutsiders(Context context) {
-    outsiders.addAll(topology.removedAtTheirOwnAddress());
-    outsiders.remove(context.self().node());
-    int named = topology.isRecovered() ? reportedTo : DirectoryProtocol.HEARSAY;
-    for (int node : outsiders) {
-      context.send(DirectoryProtocol.HOST.at(node), news(Topology.NONE.epoch(), named));
+  private void tellRemovedNodes(Context context) {
+    for (int node : topology.removedAtTheirOwnAddress()) {
+      if (node != context.self().node()) {
+        context.send(DirectoryProtocol.HOST.at(node), hearsay(Topology.NONE.epoch()));
+      }
     }
-    outsiders.clear();
   }
 
   private void askAround(Context context) {
@@ -563,12 +518,12 @@ public final class NodeAgent implements Machine<Object> {
   }
 
   private DirectoryProtocol.TopologyUpdate hearsay(long known) {
-    return news(known, DirectoryProtocol.HEARSAY);
-  }
-
-  private DirectoryProtocol.TopologyUpdate news(long known, int named) {
     return new DirectoryProtocol.TopologyUpdate(
-        topology.fingerprint(), topology.since(known), named, Optional.empty(), topologyTimelines);
+        topology.fingerprint(),
+        topology.since(known),
+        DirectoryProtocol.HEARSAY,
+        Optional.empty(),
+        topologyTimelines);
   }
 
   private List<Integer> directory() {

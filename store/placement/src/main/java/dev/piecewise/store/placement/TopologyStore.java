@@ -169,7 +169,7 @@ final class TopologyStore {
   void putWitness(String location) {
     if (!location.equals(draft.witness())) {
       long epoch = draft.epoch() + 1;
-      var settings = new ClusterSettings(epoch, location, draft.witness(), draft.generation());
+      var settings = new ClusterSettings(epoch, location, draft.witness());
       put(new Topology(epoch, List.of(), List.of(), Optional.of(settings)));
     }
   }

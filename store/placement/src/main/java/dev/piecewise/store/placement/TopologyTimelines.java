@@ -56,11 +56,6 @@ public record TopologyTimelines(List<TimelineId> eras) {
     return new TopologyTimelines(kept);
   }
 
-  /** Whether an operator has chosen this history since it and the other were last one. */
-  boolean wasForcedSince(TopologyTimelines other) {
-    return since(other).anyMatch(TimelineId::forced);
-  }
-
   private Stream<TimelineId> since(TopologyTimelines other) {
     return eras.reversed().stream().takeWhile(timelineId -> !other.eras.contains(timelineId));
   }
@@ -73,15 +68,6 @@ public record TopologyTimelines(List<TimelineId> eras) {
   /** Whether this history is the other one, or has gone on from it. */
   boolean includes(TopologyTimelines other) {
     return other.eras.isEmpty() || eras.contains(other.eras.getLast());
-  }
-
-  /** Whether the last era began later, by the nodes' clocks, than all of the other history. */
-  boolean isYoungerThan(TopologyTimelines other) {
-    return !eras.isEmpty()
-        && other.eras.stream()
-            .allMatch(
-                timelineId ->
-                    timelineId.origin().clockMillis() < eras.getLast().origin().clockMillis());
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
-import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import java.util.Optional;
@@ -112,8 +111,7 @@ final class WitnessWriter {
   }
 
   private boolean mayReplace(WitnessRecord latest) {
-    Topology own = topologyStore.draft();
-    return latest.generation() == own.generation() && latest.topology().epoch() <= own.epoch();
+    return latest.topology().epoch() <= topologyStore.draft().epoch();
   }
 
   private void fail(String reason) {

@@ -15,9 +15,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -36,23 +34,17 @@ class AbandonedChartTest {
           List.of(
               new TopologyTimelines.TimelineId(
                   new RecoveryPoint(5, 0, 0, 7, 0, false), ALL.size(), false)));
-  private static final TopologyTimelines TUESDAY =
-      new TopologyTimelines(
-          List.of(
-              new TopologyTimelines.TimelineId(new RecoveryPoint(5, 0, 0, 6, 0, false), 4, false)));
   private static final TopologyTimelines RECOVERED =
       new TopologyTimelines(
           List.of(
               new TopologyTimelines.TimelineId(
                   new RecoveryPoint(5, 0, 0, 8, 0, true), ALL.size(), true)));
 
-  private final Map<Object, Object> lastSent = new HashMap<>();
   private final TreeMap<Bytes, Object> rows =
       new TreeMap<>(NodeAgent.foundingRows(split(100), SELF));
   private final List<Object> toldToChild = new ArrayList<>();
   private final Context context = context();
   private NodeAgent nodeAgent;
-  private Object tick;
 
   @Test
   void aChartWithTheSameEpochsAndNodesIsReplacedToo() {
@@ -75,58 +67,6 @@ class AbandonedChartTest {
   }
 
   @Test
-  void aDirectoryThatARecoveryHasLeftBehindIsNotBelieved() {
-    int joinedOnTuesday = ALL.size();
-    Topology recovered = recoverOnMonday();
-
-    hearFromTuesday(joinedOnTuesday, split(200));
-
-    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
-    assertThat(recovered.isOutsider(joinedOnTuesday)).isTrue();
-    assertThat(MONDAY.isOutsider(joinedOnTuesday)).as("it may just have joined").isFalse();
-  }
-
-  /** The survivors had a quorum, so that no log was forced. */
-  @Test
-  void norIsANodeThatItDeclaredLost() {
-    var lost =
-        new ClusterMember(
-            1, Topology.EPOCHS_SKIPPED, member(1).addresses(), ClusterMember.Role.REMOVED);
-    Topology recovered = recoverOnMonday(lost, WEDNESDAY);
-
-    hearFromTuesday(1, split(200));
-
-    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
-  }
-
-  @Test
-  void norOneWhoseIdHasGoneToAnother() {
-    var addresses = new ClusterMember.Addresses("new client", "new peer");
-    var replacement =
-        new ClusterMember(3, Topology.EPOCHS_SKIPPED, addresses, ClusterMember.Role.HOLDER);
-    Topology recovered = recoverOnMonday(replacement, RECOVERED);
-    var joined = new ClusterMember(3, 5, member(3).addresses(), ClusterMember.Role.HOLDER);
-
-    hearFromTuesday(3, split(200).with(new Topology(5, List.of(joined), List.of())));
-
-    assertThat(nodeAgent.status().chart()).isEqualTo(recovered);
-  }
-
-  @Test
-  void itsNodesAreToldWhereTheTrueOneIs() {
-    int joinedOnTuesday = ALL.size();
-    recoverOnMonday();
-
-    nodeAgent.receive(new DirectoryProtocol.TopologyQuery(joinedOnTuesday, 4), context);
-    nodeAgent.remind(tick, context);
-
-    assertThat(lastSent.get(DirectoryProtocol.HOST.at(joinedOnTuesday)))
-        .isInstanceOfSatisfying(
-            DirectoryProtocol.TopologyUpdate.class,
-            topologyUpdate -> assertThat(topologyUpdate.leader()).isZero());
-  }
-
-  @Test
   void aRecoveryIsRememberedAfterAnyNumberOfRestarts() {
     TopologyTimelines topologyTimelines = RECOVERED;
     for (int restart = 0; restart < 40; restart++) {
@@ -134,33 +74,7 @@ class AbandonedChartTest {
           topologyTimelines.naming(
               List.of(new RecoveryPoint(10 + restart, 0, 0, restart, 0, false)), MONDAY);
     }
-    assertThat(topologyTimelines.wasForcedSince(TUESDAY)).isTrue();
-  }
-
-  private void hearFromTuesday(int leader, Topology topology) {
-    nodeAgent.receive(
-        new DirectoryProtocol.TopologyUpdate(
-            topology.fingerprint(), topology, leader, Optional.of(INCARNATION), TUESDAY),
-        context);
-  }
-
-  private Topology recoverOnMonday() {
-    var stamped =
-        new ClusterMember(
-            0, Topology.EPOCHS_SKIPPED, member(0).addresses(), ClusterMember.Role.HOLDER);
-    return recoverOnMonday(stamped, RECOVERED);
-  }
-
-  private Topology recoverOnMonday(ClusterMember changed, TopologyTimelines topologyTimelines) {
-    Topology topology = MONDAY.with(new Topology(changed.epoch(), List.of(changed), List.of()));
-    var topologyUpdate =
-        new DirectoryProtocol.TopologyUpdate(
-            topology.fingerprint(), topology, 0, Optional.of(INCARNATION), topologyTimelines);
-    for (int life = 0; life < 2; life++) {
-      start();
-      nodeAgent.receive(topologyUpdate, context);
-    }
-    return topology;
+    assertThat(topologyTimelines.eras()).containsAll(RECOVERED.eras());
   }
 
   private void restartAfterHearing(Topology topology) {
@@ -227,15 +141,8 @@ class AbandonedChartTest {
               case "clockMillis" -> 0L;
               case "isDiskHung" -> false;
               case "create" -> ReplicaLifecycle.TENANT.at(SELF, (String) arguments[1]);
-              case "send" -> {
-                lastSent.put(arguments[0], arguments[1]);
-                yield arguments[0].equals(child) && toldToChild.add(arguments[1]);
-              }
-              case "setTimer" -> {
-                tick = arguments[0];
-                yield null;
-              }
-              case "mark" -> null;
+              case "send" -> arguments[0].equals(child) && toldToChild.add(arguments[1]);
+              case "setTimer", "mark" -> null;
               default -> throw new UnsupportedOperationException(call.getName());
             });
   }

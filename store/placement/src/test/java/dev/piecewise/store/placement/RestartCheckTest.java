@@ -195,7 +195,7 @@ class RestartCheckTest {
 
   @Test
   void aFormerWitnessSendsTheNodeOnAndJudgesNothing() {
-    var settings = new ClusterSettings(1, "next", WITNESS, 0);
+    var settings = new ClusterSettings(1, "next", WITNESS);
     node.restartOn(oldDisk);
     hearWitness(FOUNDING.with(new Topology(1, List.of(), List.of(), Optional.of(settings))));
     assertThat(node.sent(Witness.Read.class).getLast().location()).isEqualTo("next");
@@ -219,6 +219,21 @@ class RestartCheckTest {
     node.receive(new DirectoryProtocol.Resume(node.status().start(), 0));
     node.finishSyncs();
     assertThat(isListed()).isTrue();
+  }
+
+  @Test
+  void aDiskThatARecoveryGoesOnFromUncomparedIsTakenForAnOldOne() {
+    node.restart();
+    node.pass(100);
+    node.receive(new DirectoryProtocol.NodesLost(List.of()));
+    node.pass(1);
+    assertThat(isListed()).isFalse();
+
+    node.receive(new DirectoryProtocol.Distrust());
+    node.finishSyncs();
+
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.OLD);
+    assertLostAndThenListed();
   }
 
   private void assertLostAndThenListed() {

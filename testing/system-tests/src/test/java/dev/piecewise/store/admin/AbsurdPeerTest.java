@@ -11,12 +11,14 @@ import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.replication.Raft;
+import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +42,7 @@ class AbsurdPeerTest implements Network.Listener {
       try (var client = cluster.connect(0)) {
         client.call("SET", "kept", "yes");
       }
+      stranger.admitBy(new NodeGeneration(folder.data(66), true, 66, Map.of()));
       stranger.meet(0, config.node(0).peer().resolve());
       FrameBatcher frameBatcher = stranger.newOutbox();
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.server.generation.GenerationState;
+import dev.piecewise.store.server.generation.PeerAddresses;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.DiskReport;
@@ -55,6 +57,8 @@ class ClusterSnapshotTest {
               7,
               null,
               List.of(),
+              GenerationState.FOUNDED,
+              new PeerAddresses(Map.of(), Map.of()),
               null,
               leading,
               null,
@@ -211,6 +215,7 @@ class ClusterSnapshotTest {
         config,
         topologyReport,
         Stream.of(reports).collect(Collectors.toMap(NodeReport::id, it -> it)),
+        List.of(),
         List.of());
   }
 
@@ -242,6 +247,8 @@ class ClusterSnapshotTest {
         epoch,
         disk,
         List.of(),
+        GenerationState.FOUNDED,
+        new PeerAddresses(Map.of(), Map.of()),
         null,
         List.of(replicas),
         null,

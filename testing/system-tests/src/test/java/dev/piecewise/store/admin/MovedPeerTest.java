@@ -94,6 +94,8 @@ class MovedPeerTest {
               "--connect",
               after.getFirst().client(),
               "--accept-data-loss",
+              "--witness",
+              nodes.witness(),
               "--timeout",
               "90s")
           .succeeds();

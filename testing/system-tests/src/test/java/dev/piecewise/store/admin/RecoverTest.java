@@ -15,7 +15,6 @@ import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -415,22 +414,21 @@ class RecoverTest {
   @Test
   void nodesThatOnlyTheOperatorCannotReachAreNotGivenUp() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
-      try (var files = Files.list(dir)) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Files.copy(file, backups.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
-        }
-      }
-      String description = Files.readString(backups.resolve("cluster.json"));
+      // The nodes have read their description, so only the subcommands are misled.
+      String original = Files.readString(dir.resolve("cluster.json"));
+      String description = original;
       for (int node : List.of(1, 2)) {
         description = description.replace("127.0.0.1:" + cluster.port(node), "127.0.0.1:" + node);
       }
-      Files.writeString(backups.resolve("cluster.json"), description);
+      Files.writeString(dir.resolve("cluster.json"), description);
 
-      assertThat(Verb.run("status", "--dir", backups).succeeds().out())
+      assertThat(cluster.run("status").succeeds().out())
           .contains("running, but out of reach from here")
           .doesNotContain("recover --");
-      Verb.run("recover", "--dir", backups, "--lost", "1,2", "--accept-data-loss")
+      cluster
+          .run("recover", "--lost", "1,2", "--accept-data-loss")
           .isRefused("other nodes hear from node 1");
+      Files.writeString(dir.resolve("cluster.json"), original);
 
       write(cluster, 1);
       cluster.awaitHealthy();

@@ -10,10 +10,12 @@ import dev.piecewise.runtime.net.FrameBatcher;
 import dev.piecewise.runtime.net.Network;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.RecordingPlan;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -57,6 +59,7 @@ class RemovedPeerTest implements Network.Listener {
             Duration.ofSeconds(60),
             Duration.ZERO);
     try (var network = new Network(settings, RecordingPlan.codec(), this)) {
+      network.admitBy(new NodeGeneration(cluster.data(LOST), true, LOST, Map.of()));
       network.meet(0, config.node(0).peer().resolve());
       network.listen();
       FrameBatcher frameBatcher = network.newOutbox();

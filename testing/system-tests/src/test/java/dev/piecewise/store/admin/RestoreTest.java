@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups come back, on real processes. */
@@ -34,9 +35,11 @@ class RestoreTest {
   @TempDir Path dir;
   @TempDir Path backups;
 
+  /** If the witness goes back too, the cluster starts unattended, and in the same generation. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDiskFromTheHistoryBeforeARestoreCatchesUp(boolean allRestart) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aDiskFromTheHistoryBeforeARestoreCatchesUp(boolean allRestart, boolean witnessToo)
+      throws Exception {
     List<Integer> all = List.of(0, 1, 2, 3);
     try (var cluster = TestCluster.start(dir, all.size(), 1, STILL)) {
       backUp(cluster, "monday", all);
@@ -47,6 +50,13 @@ class RestoreTest {
       backUp(cluster, "tuesday", all);
       for (int node : all) {
         Snapshot.putBack(backups.resolve("monday-" + node), cluster.data(node));
+      }
+      if (witnessToo) {
+        putBackWitness("monday");
+      } else {
+        all.forEach(cluster::start);
+        assertRefuses(cluster, ON_SHARD_0);
+        recover(cluster);
       }
       startAll(cluster);
       write(cluster, 0);
@@ -120,6 +130,7 @@ class RestoreTest {
       for (int node : first) {
         Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
       }
+      putBackWitness("before");
       if (paused) {
         second.forEach(cluster::pause);
       }
@@ -157,6 +168,7 @@ class RestoreTest {
     for (int node : List.of(0, 1, 2)) {
       Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
     }
+    putBackWitness("before");
     IntStream.range(0, 6).forEach(cluster::start);
 
     cluster.await("shard 0 serves", it -> it.shards().getFirst().leader() != null);
@@ -254,18 +266,6 @@ class RestoreTest {
     }
   }
 
-  @Test
-  void aCopyIsNotTakenToRunWhileItsOriginalDoes() throws Exception {
-    try (var cluster = TestCluster.start(dir, 1, 1, STILL)) {
-      cluster.killAll();
-      Path copy = backups.resolve("copy");
-      DurabilityTest.copy(dir, copy);
-      startAll(cluster);
-
-      Verb.run("up", "--dir", copy).isRefused("in use by the node that runs on " + cluster.data(0));
-    }
-  }
-
   /** Only node 3's table is left of the first child, so the cluster needs no recovery. */
   @Test
   void aNewChildNeverMeetsTheTableOfAForgottenOne() throws Exception {
@@ -281,6 +281,7 @@ class RestoreTest {
       }
       Folders.erase(cluster.data(3).resolve("log"));
       DurabilityTest.copy(backups.resolve("monday-3/log"), cluster.data(3).resolve("log"));
+      putBackWitness("monday");
       startAll(cluster);
       write(cluster, 0);
 
@@ -299,6 +300,14 @@ class RestoreTest {
     for (int node : nodes) {
       DurabilityTest.copy(cluster.data(node), backups.resolve(name + "-" + node));
     }
+    if (nodes.containsAll(List.of(0, 1, 2))) {
+      DurabilityTest.copy(dir.resolve("witness"), backups.resolve(name + "-witness"));
+    }
+  }
+
+  /** Disk marks then show nothing, as after snapshots from a cluster's last second. */
+  private void putBackWitness(String name) throws IOException {
+    Snapshot.putBack(backups.resolve(name + "-witness"), dir.resolve("witness"));
   }
 
   private static void startAll(TestCluster cluster) {

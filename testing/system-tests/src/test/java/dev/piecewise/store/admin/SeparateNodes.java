@@ -108,6 +108,14 @@ final class SeparateNodes implements AutoCloseable {
     running.remove(node).destroyForcibly().onExit().join();
   }
 
+  void pause(int node) {
+    TestCluster.signal("STOP", running.get(node).pid());
+  }
+
+  void resume(int node) {
+    TestCluster.signal("CONT", running.get(node).pid());
+  }
+
   /** Demands that the node exits with 2, and says this. */
   void awaitRefusal(int node, String reason) throws Exception {
     Process process = running.get(node);

@@ -8,11 +8,10 @@ import dev.piecewise.store.contracts.store.ShardMap;
  * @param epoch that of the topology in which this last changed
  * @param witness where the {@link Witness} is, or {@link Witness#NONE}
  * @param formerWitness the one before, which is told of its successor, or {@link Witness#NONE}
- * @param generation 0 at the founding, and higher after each recovery that gives something up
  */
-public record ClusterSettings(long epoch, String witness, String formerWitness, long generation) {
+public record ClusterSettings(long epoch, String witness, String formerWitness) {
   /** Those of a cluster that was founded with this witness, and has not changed them. */
   public static ClusterSettings founding(String witness) {
-    return new ClusterSettings(ShardMap.FOUNDING, witness, Witness.NONE, 0);
+    return new ClusterSettings(ShardMap.FOUNDING, witness, Witness.NONE);
   }
 }

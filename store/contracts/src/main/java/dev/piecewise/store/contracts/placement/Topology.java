@@ -71,11 +71,6 @@ public record Topology(
     return settings.map(ClusterSettings::witness).orElse(Witness.NONE);
   }
 
-  /** See {@link ClusterSettings#generation}. */
-  public long generation() {
-    return settings.map(ClusterSettings::generation).orElse(0L);
-  }
-
   /** Only in a whole chart, where ids have no gaps. */
   public Optional<ClusterMember> member(int id) {
     return id >= 0 && id < members.size() ? Optional.of(members.get(id)) : Optional.empty();
@@ -84,11 +79,6 @@ public record Topology(
   /** Whether an operator has run a recovery. */
   public boolean isRecovered() {
     return epoch >= EPOCHS_SKIPPED;
-  }
-
-  /** Whether a node is removed, or may have joined a history that a recovery has given up. */
-  public boolean isOutsider(int node) {
-    return isRemoved(node) || (isRecovered() && member(node).isEmpty());
   }
 
   public boolean isRemoved(int node) {
@@ -225,7 +215,7 @@ public record Topology(
     long hash = epoch;
     // A node may know the founding witness only from its own folder, or not at all.
     if (settings.isPresent() && settings.get().epoch() > ShardMap.FOUNDING) {
-      hash = mix(mix(hash, settings.get().epoch()), generation());
+      hash = mix(hash, settings.get().epoch());
     }
     for (ClusterMember clusterMember : members) {
       hash = mix(mix(hash, clusterMember.id()), clusterMember.epoch());

@@ -16,14 +16,8 @@ public record WitnessRecord(long position, Topology topology, List<DiskMark> mar
     marks = List.copyOf(marks);
   }
 
-  public long generation() {
-    return topology.generation();
-  }
-
   /** The latest record counts, so a deposed leader that writes late does no harm. */
   public boolean isLaterThan(WitnessRecord other) {
-    return generation() != other.generation()
-        ? generation() > other.generation()
-        : position > other.position;
+    return position > other.position;
   }
 }

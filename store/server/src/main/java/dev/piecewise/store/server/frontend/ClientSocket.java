@@ -70,6 +70,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       CommandTable commands,
       ClientRegistry clients,
       BooleanSupplier congested,
+      BooleanSupplier mayServe,
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin) {}
 
@@ -128,7 +129,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
-    if (lacksMemoryFor(in.readableBytes())) {
+    if (mustWaitToParse(in.readableBytes())) {
       restFor(CONGESTION_POLL_NANOS);
     }
     if (unparsedInput.isEmpty() && mayParse()) {
@@ -150,6 +151,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
    */
   private boolean awaitsWideRequest() {
     return requestBacklog.hasWideRequest() && shared.clients().isCrowded();
+  }
+
+  private boolean mustWaitToParse(long inputBytes) {
+    return lacksMemoryFor(inputBytes) || !shared.mayServe().getAsBoolean();
   }
 
   private boolean lacksMemoryFor(long inputBytes) {
@@ -198,7 +203,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         restFor(0);
         return;
       }
-      if (lacksMemoryFor(unparsedInput.heldBytes())) {
+      if (mustWaitToParse(unparsedInput.heldBytes())) {
         restFor(CONGESTION_POLL_NANOS);
         return;
       }

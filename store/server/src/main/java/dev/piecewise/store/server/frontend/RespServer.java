@@ -61,7 +61,12 @@ public final class RespServer implements AutoCloseable {
     var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
     this.shared =
         new ClientSocket.Shared(
-            table, clientRegistry, node::isCongested, settings.prover(), settings.admin());
+            table,
+            clientRegistry,
+            node::isCongested,
+            settings.mayServe(),
+            settings.prover(),
+            settings.admin());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(node.eventLoops())

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param isOperatorToken judges the password of {@code AUTH operator}
  * @param admin answers the arguments of a PIECEWISE command, without blocking
+ * @param mayServe while this is false, which is never for long, all input waits
  * @param clientMemoryBytes for the requests and replies of all clients together
  */
 public record RespServerSettings(
@@ -23,6 +25,7 @@ public record RespServerSettings(
     Predicate<Bytes> isOperatorToken,
     NodeAuthenticator prover,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
+    BooleanSupplier mayServe,
     int maxClients,
     long clientMemoryBytes) {
 
@@ -38,8 +41,17 @@ public record RespServerSettings(
       Predicate<Bytes> isOperatorToken,
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
+      BooleanSupplier mayServe,
       long clientMemoryBytes) {
-    this(address, allowFlush, isOperatorToken, prover, admin, clientsThatFit(), clientMemoryBytes);
+    this(
+        address,
+        allowFlush,
+        isOperatorToken,
+        prover,
+        admin,
+        mayServe,
+        clientsThatFit(),
+        clientMemoryBytes);
   }
 
   /** A node that cannot open a file has to stop, so clients must not take the last descriptors. */

@@ -28,10 +28,12 @@ final class AddressBook implements Machine<Topology> {
     void meet(int peer, InetSocketAddress address);
 
     /** Nothing that these nodes say counts from now on, and they are told only of the topology. */
-    void exclude(IntPredicate outsiders);
+    void exclude(IntPredicate removed);
 
     /** This node itself has been removed. */
     void removed();
+
+    void learned(Topology topology);
 
     /** The charts that came before the last one were of another history. */
     void abandoned();
@@ -67,7 +69,8 @@ final class AddressBook implements Machine<Topology> {
     } else if (previous != null && !topology.descendsFrom(previous)) {
       listener.abandoned();
     }
-    listener.exclude(topology::isOutsider);
+    listener.learned(topology);
+    listener.exclude(topology::isRemoved);
     // A removed node is dialled, so that it can be told, until its address is another's.
     List<Integer> stillTold = topology.removedAtTheirOwnAddress();
     for (ClusterMember clusterMember : topology.members()) {

@@ -14,6 +14,7 @@ import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.replication.IncarnationRecord;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.table.TableReplica;
@@ -52,6 +53,7 @@ final class AdminCommands implements AutoCloseable {
   private final ConfigSource configSource;
   private final Path folder;
   private final Node node;
+  private final GenerationAdmin generations;
   private final ChangeSubmitter changeSubmitter;
   private final ProgressHistory history;
   private final WitnessAdmin witnessAdmin;
@@ -62,14 +64,16 @@ final class AdminCommands implements AutoCloseable {
       ConfigSource configSource,
       Path folder,
       Node node,
-      WitnessAccess witnessAccess) {
+      WitnessAccess witnessAccess,
+      GenerationAdmin generations) {
+    this.generations = generations;
     this.configSource = configSource;
     this.config = config;
     this.folder = folder;
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
     history = new ProgressHistory(node);
-    witnessAdmin = new WitnessAdmin(node, witnessAccess);
+    witnessAdmin = new WitnessAdmin(node, witnessAccess, generations.generation());
     reconciliations = new Reconciliations(node);
   }
 
@@ -87,6 +91,8 @@ final class AdminCommands implements AutoCloseable {
           eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
       case String it when it.equals("WITNESS") ->
           eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
+      case String it when it.equals("GENERATION") ->
+          inJson(() -> generations.answer(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->
@@ -173,6 +179,8 @@ final class AdminCommands implements AutoCloseable {
         host.chart().epoch(),
         witnessAdmin.report(host),
         node.heard(),
+        generations.generation().state(),
+        generations.generation().addresses(),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),
         directory,

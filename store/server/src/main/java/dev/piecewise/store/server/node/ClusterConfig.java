@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -110,6 +112,11 @@ public record ClusterConfig(
   /** The nodes that have not been removed. */
   public List<Integer> ids() {
     return IntStream.range(0, nodes.size()).filter(id -> !node(id).removed()).boxed().toList();
+  }
+
+  /** Of the nodes that have not been removed, by id. */
+  public Map<Integer, String> peerAddresses() {
+    return ids().stream().collect(Collectors.toMap(id -> id, id -> node(id).peer().toString()));
   }
 
   /** The nodes that hold shards, or did. */

@@ -1,6 +1,8 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.server.generation.GenerationState;
+import dev.piecewise.store.server.generation.PeerAddresses;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,12 +36,16 @@ public record NodeReport(
     long epoch,
     DiskReport disk,
     List<Integer> heard,
+    GenerationState generation,
+    PeerAddresses addresses,
     ResourceUsage usage,
     List<Replica> replicas,
     Replica directory,
     Map<String, Long> marks) {
   public NodeReport {
     disk = Objects.requireNonNullElse(disk, DiskReport.UNWITNESSED);
+    generation = Objects.requireNonNullElse(generation, GenerationState.FOUNDED);
+    addresses = Objects.requireNonNullElse(addresses, new PeerAddresses(Map.of(), Map.of()));
   }
 
   /** Whether it holds all that it should, undamaged, so that another node's disk may now fail. */

@@ -32,6 +32,9 @@ public final class NodeSupervisor {
   private static final Duration STOP_LIMIT = Duration.ofMinutes(2);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
+  /** The exit code of a start that is refused. */
+  private static final int REFUSED = 2;
+
   private final Path folder;
   private final Function<Consumer<Throwable>, StoreNode> starter;
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -87,6 +90,9 @@ public final class NodeSupervisor {
         // Success, so that a service manager which restarts failures leaves the node stopped.
         log.warn(failure.getMessage());
         Runtime.getRuntime().halt(0);
+      } else if (failure instanceof StartRefused) {
+        log.warn(failure.getMessage());
+        Runtime.getRuntime().halt(REFUSED);
       } else if (failure instanceof HistoryAbandoned) {
         log.warn(failure.getMessage());
         return failure;

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER LOG shard stamp position last
  * PIECEWISE RECOVER ROWS shard stamp key
  * PIECEWISE RECOVER LOSS shard name
+ * PIECEWISE RECOVER DISTRUST
  * PIECEWISE RECOVER OPEN
  * PIECEWISE RECOVER CHART
  * PIECEWISE RECOVER LOST node…
@@ -69,6 +70,8 @@ record RecoveryAdmin(Node node, Topology founding) {
       return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
     } else if (step.equals("LOSS") && words.size() == 3) {
       return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
+    } else if (step.equals("DISTRUST")) {
+      node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.Distrust());
     } else if (step.equals("OPEN")) {
       node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.OpenDirectory());
     } else if (step.equals("CHART")) {
@@ -98,8 +101,8 @@ record RecoveryAdmin(Node node, Topology founding) {
               Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, LOSS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
-              + " SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, LOSS, DISTRUST, OPEN, CHART, LOST, SPLIT, DIRECTORY,"
+              + " FORCE or SALVAGE");
     }
     return state();
   }

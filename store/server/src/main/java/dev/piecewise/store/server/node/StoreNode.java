@@ -28,6 +28,7 @@ import dev.piecewise.store.server.witness.WitnessLocation;
 import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ public final class StoreNode implements AutoCloseable {
   private final NodeWiring nodeWiring;
   private final Node node;
   private final WitnessAccess witnessAccess;
+  private final GenerationWiring generations;
+  private final Consumer<Throwable> onFailure;
   private AdminCommands adminCommands;
   private RespServer door;
   private String storedWitness;
@@ -78,19 +81,27 @@ public final class StoreNode implements AutoCloseable {
     this.witnessAccess =
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
     Codec codec = NodeWiring.codec();
-    NodeSettings settings = more.apply(settings(id));
+    try {
+      this.generations = new GenerationWiring(config, id, this.folder);
+    } catch (IOException failure) {
+      throw cannotUse(folder, failure);
+    }
+    NodeSettings settings = more.apply(generations.applyTo(settings(id)));
+    this.onFailure = settings.onFailure();
     this.node =
         Node.open(
             settings,
             codec,
             nodeWiring.bindings(
-                configSource,
-                membership(settings),
-                this::place,
-                this::tables,
-                () -> witnessStore(codec)));
+                configSource, membership(), this::place, this::tables, () -> witnessStore(codec)));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
+    try {
+      generations.generation().opened();
+    } catch (IOException failure) {
+      node.close();
+      throw cannotUse(folder, failure);
+    }
   }
 
   /**
@@ -104,7 +115,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private WitnessStore witnessStore(Codec codec) {
-    return new WitnessStore(witnessAccess, codec, () -> 0, node::send);
+    return new WitnessStore(witnessAccess, codec, generations.generation()::ofWitness, node::send);
   }
 
   private List<Integer> tables() {
@@ -113,7 +124,7 @@ public final class StoreNode implements AutoCloseable {
         .toList();
   }
 
-  private AddressBook.Listener membership(NodeSettings settings) {
+  private AddressBook.Listener membership() {
     return new AddressBook.Listener() {
       @Override
       public void meet(int peer, InetSocketAddress address) {
@@ -121,18 +132,23 @@ public final class StoreNode implements AutoCloseable {
       }
 
       @Override
-      public void exclude(IntPredicate outsiders) {
-        node.exclude(outsiders, TOPOLOGY);
+      public void exclude(IntPredicate removed) {
+        node.exclude(removed, TOPOLOGY);
       }
 
       @Override
       public void removed() {
-        settings.onFailure().accept(new NodeRemoved(node.id()));
+        onFailure.accept(new NodeRemoved(node.id()));
+      }
+
+      @Override
+      public void learned(Topology topology) {
+        generations.noteTopology(topology);
       }
 
       @Override
       public void abandoned() {
-        settings.onFailure().accept(new HistoryAbandoned());
+        onFailure.accept(new HistoryAbandoned("This node has replaced its topology."));
       }
     };
   }
@@ -164,6 +180,7 @@ public final class StoreNode implements AutoCloseable {
             folder,
             it -> it.onFailure(failed::completeExceptionally))) {
       WitnessLocation.store(folder, witness);
+      founder.generations.generation().founded();
       Topology topology = config.foundingChart().withFoundingWitness(witness);
       founder.node.prepare(DirectoryProtocol.HOST.at(id), NodeAgent.foundingRows(topology, id));
       for (ReplicaGroup replicaGroup : topology.groups()) {
@@ -244,11 +261,18 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, OperatorToken token) {
+    try {
+      generations.start(node, config.founding().id(), onFailure);
+    } catch (UncheckedIOException failure) {
+      throw cannotUse(folder, failure.getCause());
+    }
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);
     Address address = config.node(node.id()).client();
-    adminCommands = new AdminCommands(config, configSource, folder, node, witnessAccess);
+    adminCommands =
+        new AdminCommands(
+            config, configSource, folder, node, witnessAccess, generations.admin(witnessAccess));
     var settings =
         new RespServerSettings(
             address.resolve(),
@@ -256,6 +280,7 @@ public final class StoreNode implements AutoCloseable {
             token::matches,
             token::prove,
             adminCommands::answer,
+            generations::mayServe,
             nodeWiring.clientMemoryBytes());
     try {
       door = new RespServer(node, nodeWiring.coordinators(), settings);
@@ -327,6 +352,7 @@ public final class StoreNode implements AutoCloseable {
 
   @Override
   public void close() {
+    generations.close();
     if (door != null) {
       door.close();
     }

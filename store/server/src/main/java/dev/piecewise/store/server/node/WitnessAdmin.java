@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
+import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import java.io.IOException;
@@ -38,8 +39,10 @@ public final class WitnessAdmin {
 
   private final Node node;
   private final WitnessAccess access;
+  private final NodeGeneration generation;
 
-  WitnessAdmin(Node node, WitnessAccess access) {
+  WitnessAdmin(Node node, WitnessAccess access, NodeGeneration generation) {
+    this.generation = generation;
     this.node = node;
     this.access = access;
   }
@@ -88,9 +91,9 @@ public final class WitnessAdmin {
    * Any folder but the present witness must be unused. Records of this very founding may be those
    * of a cluster whose folders were copied.
    */
-  private static Void reserve(WitnessFolder folder, boolean isPresentWitness) throws IOException {
+  private Void reserve(WitnessFolder folder, boolean isPresentWitness) throws IOException {
     if (!isPresentWitness || !folder.isClaimed()) {
-      folder.reserve();
+      folder.reserve(generation.state().current().id());
     }
     return null;
   }
@@ -110,6 +113,8 @@ public final class WitnessAdmin {
             agent -> {
               if (agent.start() != order.start()) {
                 return new Outcome("it has restarted meanwhile");
+              } else if (generation.state().isSuperseded()) {
+                return new Outcome("a recovery has replaced its generation");
               } else if (agent.disk() == DiskVerdict.WAITING) {
                 log.warn("An operator says that this node's disk is current.");
                 node.send(DirectoryProtocol.HOST.at(node.id()), order);

@@ -59,24 +59,43 @@ public record WitnessFolder(Path path, String founding) {
         Files.delete(fileOf(name));
       }
     }
-    claim(Kind.FOUNDING, Bytes.of(founder));
+    claim(new WitnessFile(firstOf(0), Kind.FOUNDING, Bytes.of(founder)));
   }
 
   /** Claims the folder as the next witness of a cluster that exists. It may be repeated. */
-  public void reserve() throws IOException {
+  public void reserve(long generation) throws IOException {
     DurableFiles.create(path);
-    if (!namesIn(path).equals(List.of(first())) || read(first()).kind() != Kind.RESERVED) {
-      claim(Kind.RESERVED, Bytes.EMPTY);
+    Name first = firstOf(generation);
+    if (!namesIn(path).equals(List.of(first)) || read(first).kind() != Kind.RESERVED) {
+      claim(new WitnessFile(first, Kind.RESERVED, Bytes.EMPTY));
     }
   }
 
+  /**
+   * Makes a generation take effect, in a folder that is this cluster's or nobody's. All that
+   * earlier ones have recorded is void from then on.
+   *
+   * @return false if a later generation has come first
+   */
+  public boolean begin(long generation) throws IOException {
+    if (!isClaimed()) {
+      reserve(generation);
+    } else if (latestName().generation() < generation) {
+      put(new WitnessFile(firstOf(generation), Kind.RESERVED, Bytes.EMPTY));
+    }
+    Name latest = latestName();
+    prune(latest);
+    new WitnessStarts(this, latest.generation()).deleteEarlier();
+    return latest.generation() == generation;
+  }
+
   /** Of two claims at once, at least one sees the other's file, and withdraws. */
-  private void claim(Kind kind, Bytes payload) throws IOException {
+  private void claim(WitnessFile first) throws IOException {
     requireNone(path, namesIn(path));
-    put(new WitnessFile(first(), kind, payload));
-    List<Name> others = namesIn(path).stream().filter(name -> !name.equals(first())).toList();
+    put(first);
+    List<Name> others = namesIn(path).stream().filter(name -> !name.equals(first.name())).toList();
     if (!others.isEmpty()) {
-      Files.deleteIfExists(fileOf(first()));
+      Files.deleteIfExists(fileOf(first.name()));
       requireNone(path, others);
     }
   }
@@ -181,8 +200,8 @@ public record WitnessFolder(Path path, String founding) {
     }
   }
 
-  private Name first() {
-    return new Name(founding, 0, 0);
+  private Name firstOf(long generation) {
+    return new Name(founding, generation, 0);
   }
 
   private Path fileOf(Name name) {

@@ -1,11 +1,6 @@
 package dev.piecewise.store.server.witness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.contracts.placement.Witness;
@@ -50,9 +45,6 @@ public final class WitnessLocation {
   }
 
   public static void store(Path data, String location) throws IOException {
-    Path draft = data.resolve(FILE + ".draft");
-    Files.writeString(draft, location, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(draft, data.resolve(FILE), ATOMIC_MOVE);
-    DurableFiles.force(data);
+    DurableFiles.replace(data.resolve(FILE), location.getBytes(UTF_8));
   }
 }

@@ -13,14 +13,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The starts that nodes have recorded in a witness while the directory was out. Each is an empty
  * file whose name holds the mark, so it cannot be torn, and one listing reads them all.
  */
-record WitnessStarts(WitnessFolder folder) {
+record WitnessStarts(WitnessFolder folder, long generation) {
   private static final Pattern NAME =
-      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{8})" + "-([0-9a-f]{16})".repeat(3) + "\\.start");
+      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{8})" + "-([0-9a-f]{16})".repeat(4) + "\\.start");
 
   void add(DiskMark mark) throws IOException {
     try (var file = FileChannel.open(fileOf(mark), CREATE, WRITE)) {
@@ -33,14 +34,29 @@ record WitnessStarts(WitnessFolder folder) {
     Files.deleteIfExists(fileOf(mark));
   }
 
+  void deleteEarlier() throws IOException {
+    for (Matcher name : names().filter(it -> generationIn(it) < generation).toList()) {
+      Files.deleteIfExists(folder.path().resolve(name.group()));
+    }
+  }
+
   /** In order of node and serial. */
   List<DiskMark> list() throws IOException {
+    return names()
+        .filter(name -> generationIn(name) == generation)
+        .map(WitnessStarts::markIn)
+        .toList();
+  }
+
+  private Stream<Matcher> names() throws IOException {
     return WitnessFolder.filesIn(folder.path()).stream()
         .sorted()
         .map(NAME::matcher)
-        .filter(name -> name.matches() && name.group(1).equals(folder.founding()))
-        .map(WitnessStarts::markIn)
-        .toList();
+        .filter(name -> name.matches() && name.group(1).equals(folder.founding()));
+  }
+
+  private static long generationIn(Matcher name) {
+    return HexFormat.fromHexDigitsToLong(name.group(6));
   }
 
   private static DiskMark markIn(Matcher name) {
@@ -55,8 +71,13 @@ record WitnessStarts(WitnessFolder folder) {
     return folder
         .path()
         .resolve(
-            "%s-%08x-%016x-%016x-%016x.start"
+            "%s-%08x-%016x-%016x-%016x-%016x.start"
                 .formatted(
-                    folder.founding(), mark.node(), mark.serial(), mark.start(), mark.count()));
+                    folder.founding(),
+                    mark.node(),
+                    mark.serial(),
+                    mark.start(),
+                    mark.count(),
+                    generation));
   }
 }

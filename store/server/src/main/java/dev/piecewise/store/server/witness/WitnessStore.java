@@ -57,7 +57,7 @@ public final class WitnessStore implements Machine<Witness.Request> {
   private Witness.Reply answer(Witness.Request request, WitnessFolder folder) throws IOException {
     long generation = nodeGeneration.getAsLong();
     requireGeneration(generation, folder.latestName(), folder);
-    var starts = new WitnessStarts(folder);
+    var starts = new WitnessStarts(folder, generation);
     return switch (request) {
       case Witness.Read(String location, var client) -> {
         List<DiskMark> own =

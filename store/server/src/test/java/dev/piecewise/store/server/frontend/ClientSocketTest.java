@@ -41,6 +41,7 @@ class ClientSocketTest {
             commands,
             clientRegistry,
             () -> false,
+            () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
     var clientSession = new ClientSession(clientRegistry.admit(channel), "test", clientRegistry);

@@ -26,6 +26,7 @@ class DescriptorsTest {
             _ -> false,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>(),
+            () -> true,
             0);
     System.out.println("clients: " + settings.maxClients());
   }

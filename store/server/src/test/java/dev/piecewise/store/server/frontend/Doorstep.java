@@ -68,6 +68,7 @@ final class Doorstep implements AutoCloseable {
                 (challenge, _) ->
                     Optional.of("proof").filter(_ -> challenge.equals(Bytes.of("challenge"))),
                 Doorstep::admin,
+                () -> true,
                 maxClients,
                 clientMemoryBytes));
   }

@@ -36,6 +36,7 @@ class SheddingTest {
             new CommandTable(false),
             clientRegistry,
             () -> false,
+            () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
     var clientSession = new ClientSession(clientRegistry.admit(channel), "client", clientRegistry);

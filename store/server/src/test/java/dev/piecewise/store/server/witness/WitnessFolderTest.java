@@ -105,7 +105,7 @@ class WitnessFolderTest {
     assertThatThrownBy(() -> stranger.write(7, 7, Bytes.EMPTY)).hasMessageContaining("another");
     assertThatThrownBy(() -> WitnessFolder.prepare(dir)).isInstanceOf(WitnessTaken.class);
     assertThatThrownBy(() -> stranger.claimForFounding("other")).isInstanceOf(WitnessTaken.class);
-    assertThatThrownBy(stranger::reserve).isInstanceOf(WitnessTaken.class);
+    assertThatThrownBy(() -> stranger.reserve(0)).isInstanceOf(WitnessTaken.class);
     assertThat(files()).isEqualTo(before);
   }
 
@@ -118,7 +118,7 @@ class WitnessFolderTest {
     again.write(0, 1, Bytes.of("served"));
 
     assertThatThrownBy(this::claimed).isInstanceOf(WitnessTaken.class);
-    assertThatThrownBy(again::reserve).isInstanceOf(WitnessTaken.class);
+    assertThatThrownBy(() -> again.reserve(0)).isInstanceOf(WitnessTaken.class);
     assertThat(again.latest().payload()).isEqualTo(Bytes.of("served"));
   }
 
@@ -126,8 +126,8 @@ class WitnessFolderTest {
   void aReservationCanBeRepeatedAndIsNoFounding() throws IOException {
     var witness = new WitnessFolder(dir.resolve("next"), OURS);
 
-    witness.reserve();
-    witness.reserve();
+    witness.reserve(0);
+    witness.reserve(0);
 
     assertThat(witness.latest().kind()).isEqualTo(Kind.RESERVED);
   }

@@ -97,7 +97,7 @@ class WitnessStoreTest {
   /** Or naming an erased witness again would let old disks serve. */
   @Test
   void aReservedFolderConfirmsNoDisk() throws IOException {
-    new WitnessFolder(dir.resolve("next"), FOUNDING).reserve();
+    new WitnessFolder(dir.resolve("next"), FOUNDING).reserve(0);
 
     assertThat(read("../next")).isInstanceOf(Witness.Failed.class);
   }

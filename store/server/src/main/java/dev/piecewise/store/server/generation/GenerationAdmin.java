@@ -1,0 +1,90 @@
+package dev.piecewise.store.server.generation;
+
+import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
+import dev.piecewise.store.server.witness.WitnessAccess;
+import dev.piecewise.store.server.witness.WitnessFile;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Carries out, on one node, the steps by which {@code recover} begins a generation. WITNESS is
+ * answered with a {@link WitnessPosition}, and each other with a {@link GenerationReport}, which
+ * shows whether the step has fitted the node's state.
+ *
+ * <pre>
+ * PIECEWISE GENERATION STATE
+ * PIECEWISE GENERATION WITNESS location
+ * PIECEWISE GENERATION PREPARE parent seen id
+ * PIECEWISE GENERATION RECORD location seen id    if the witness is still of generation seen
+ * PIECEWISE GENERATION ENTER id
+ * </pre>
+ */
+public record GenerationAdmin(
+    NodeGeneration generation, WitnessPoller poller, WitnessAccess access) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * Blocks.
+   *
+   * @throws IllegalArgumentException if the words name no step, or the witness is out of reach
+   */
+  public Record answer(List<String> words) {
+    String step = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
+    if (step.equals("WITNESS") && words.size() == 2) {
+      return on(words.get(1), GenerationAdmin::positionOf);
+    } else if (step.equals("PREPARE") && words.size() == 4) {
+      generation.prepare(idIn(words.get(1)), Long.parseLong(words.get(2)), idIn(words.get(3)));
+    } else if (step.equals("RECORD") && words.size() == 4) {
+      long seen = Long.parseLong(words.get(2));
+      long id = idIn(words.get(3));
+      if (isPending(id) && on(words.get(1), folder -> record(folder, seen, id))) {
+        generation.learn(id);
+      }
+    } else if (step.equals("ENTER") && words.size() == 2) {
+      long id = idIn(words.get(1));
+      if (isPending(id)) {
+        generation.learn(id);
+      }
+    } else if (!step.equals("STATE")) {
+      throw new IllegalArgumentException(
+          "GENERATION takes STATE, WITNESS, PREPARE, RECORD or ENTER");
+    }
+    return new GenerationReport(generation.state(), poller.location(), generation.hasMoved());
+  }
+
+  private boolean isPending(long id) {
+    return generation.state().pending().contains(id);
+  }
+
+  private static long idIn(String word) {
+    return Generation.requireId(Long.parseLong(word));
+  }
+
+  private static WitnessPosition positionOf(WitnessFolder folder) throws IOException {
+    if (!folder.isClaimed()) {
+      return WitnessPosition.UNCLAIMED;
+    }
+    WitnessFile.Name latest = folder.latestName();
+    return new WitnessPosition(latest.generation(), latest.index());
+  }
+
+  private static boolean record(WitnessFolder folder, long seen, long id) throws IOException {
+    return positionOf(folder).generation() == seen && folder.begin(id);
+  }
+
+  private <T> T on(String location, WitnessAccess.Operation<T> operation) {
+    try {
+      return access
+          .submit(location, operation)
+          .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    } catch (CompletionException failure) {
+      throw new IllegalArgumentException(WitnessAccess.explain(failure), failure);
+    }
+  }
+}
