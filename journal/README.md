@@ -7,6 +7,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 |---|---|
 | The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
 | Finding bugs fast | [The pieces against the whole](campaign.md) · [The search](search.md) · [What makes it find more](search-odds.md) · [One explanation](one-explanation.md) · [Stalls](stalls.md) · [Proving the planted bugs](catalogue.md) · [Bugs that nobody chose](mutants.md) |
+| Recovery | [Generations](generations.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) · [Stored traces](stored-traces.md) |
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) |
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
@@ -41,7 +42,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
-| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed as far as is possible |
+| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed by [generations](generations.md) |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
 | B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed |
@@ -144,7 +145,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
 | B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Fixed |
-| B189 | [Nodes that `recover` had given up woke, and overruled the recovered cluster](bug-189-given-up-nodes-overrule-a-recovery.md) | Partly fixed |
+| B189 | [Nodes that `recover` had given up woke, and overruled the recovered cluster](bug-189-given-up-nodes-overrule-a-recovery.md) | Fixed by [generations](generations.md) |
 | B190 | [After any `recover`, `move` refused every new child](bug-190-move-refuses-drawn-ids.md) | Fixed |
 | B191 | [Four verbs told the operator something wrong](bug-191-four-faults-of-the-verbs.md) | Fixed |
 | B192 | [A split at a lower slot hid a lost one, and half of all slots never served again](bug-192-a-lower-split-hides-a-lost-one.md) | Fixed |
@@ -152,7 +153,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | No fix is possible |
 | B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
-| B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
+| B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |

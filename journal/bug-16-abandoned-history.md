@@ -1,6 +1,6 @@
 # B16. A folder from an abandoned history erased live replicas
 
-**State: fixed, but for one case that cannot be decided.** An independent review found it at faa236d.
+**State: fixed.** The case that this entry calls undecidable was later cured by disk marks and [generations](generations.md). An independent review found it at faa236d.
 
 **How it showed.** A cluster is put back to Monday's backup, by a cold restore or by `recover`, and works on. Then one node gets its folder of Tuesday, when a shard had
 been moved. The shard's three healthy replicas erased themselves, and all 40 keys that were written after the restore were gone. If Tuesday had a split instead, the node

@@ -9,4 +9,4 @@ An independent test of the operator's tools found them. None lost data, and no f
 | A node that its description marks as removed exited with 2, so a service manager kept restarting it | That was treated as a refused start | It exits with 0 | `RefusalsTest.aNodeThatIsDescribedAsRemovedEndsWithSuccess` |
 | `node --join` with a new address on a founder's folder was refused, but only after it had added a node that would never run | The folder was looked at after the joining | It is looked at first | `JoinedTuningTest.aFoundersFolderIsRefusedBeforeAnyNodeHasJoined` |
 
-Other verbs that are given the copy's folder still reach the original, if that runs on the same ports.
+Other verbs that were given the copy's folder still reached the original. They now make the same check, and `CopiedClusterTest`, which has replaced the first test above, tries each.

@@ -631,6 +631,17 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
 
+# Generations
+
+| Change | Why it is as strict |
+|---|---|
+| `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` has four cases for two | In two, the old disks must now wait, and `recover` is run. In the others the witness goes back too, and they start unattended as before. All keep the old assertions |
+| Four more tests of `RestoreTest` put the witness back with the disks | They test what stops old disks when marks show nothing. Their assertions are unchanged |
+| `RestoreTest.aCopyIsNotTakenToRunWhileItsOriginalDoes` is now in `CopiedClusterTest` | It demands the same refusal of twelve more subcommands |
+| `RecoverTest.nodesThatOnlyTheOperatorCannotReachAreNotGivenUp` changes the cluster's own description, and not a copy | A copy is now refused outright. The subcommands are given the same wrong addresses, and the assertions are unchanged |
+| Four tests of `AbandonedChartTest`, on nodes that a recovery has left behind, are gone with the rules that they tested | No message of such a node reaches the node agent now. `NodeGenerationTest`, `PeerConnectionTest` and the checks `generation.*` show that, and `GenerationTest` has their scenes on real processes. The fifth asserts the kept timeline itself, since `wasForcedSince` is gone |
+| The peers that `AbsurdPeerTest` and `RemovedPeerTest` play show the cluster's generation | Without it they would be refused before the guards that are tested |
+| `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord` names the witness | That is now part of the operator's word. `CopiedClusterTest` demands the refusal without it |
 # For the witness
 
 | Change | Why it is as strict |
