@@ -17,17 +17,19 @@ import java.util.stream.IntStream;
 record Machine(List<Integer> cores, long mebibytes, boolean isolates) {
   /** The cores that this process may run on, and most of the memory that is free. */
   static Machine here(boolean isolates) throws IOException {
-    long limit =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     List<Integer> cores = parseCores(field(Path.of("/proc/self/status"), "Cpus_allowed_list"));
     // A container's quota of CPU time can be less than its affinity.
     int usable = Math.min(cores.size(), Runtime.getRuntime().availableProcessors());
     return new Machine(
-        cores.subList(0, usable), Math.min(limit, freeMebibytes()) * 9 / 10, isolates);
+        cores.subList(0, usable), mebibytesWith(0), isolates);
   }
 
-  static long freeMebibytes() throws IOException {
-    return kibibytes(Path.of("/proc/meminfo"), "MemAvailable") >> 10;
+  /** What the tests may have in all, given what they hold now. */
+  static long mebibytesWith(long held) throws IOException {
+    long limit =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long free = kibibytes(Path.of("/proc/meminfo"), "MemAvailable") >> 10;
+    return Math.min(limit, free + held) * 9 / 10;
   }
 
   /** Reads a list such as {@code 0-3,8}. */

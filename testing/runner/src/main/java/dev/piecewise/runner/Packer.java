@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Puts tests into jobs: long enough to repay a JVM's start, and short enough to end together. */
 record Packer(List<Needs.Rule> rules, Times times) {
-  private static final Cost OF_A_NEW_CLUSTER = new Cost(60, 60, 10_000);
+  private static final Cost OF_A_NEW_CLUSTER = new Cost(60, 60, 7_000);
   private static final Cost OF_A_NEW_BATCH_TEST = new Cost(5, 15, 4_000);
   private static final Cost OF_A_NEW_UNIT_TEST = new Cost(1, 1, 2_000);
   private static final double SHORTEST_JOB_SECONDS = 10;

@@ -39,7 +39,8 @@ final class Run {
     var scheduler = new Scheduler(machine, jobs);
     Set<String> splitMethods = splitMethods(jobs);
     for (long poll = 0; !scheduler.isDone(); poll++) {
-      for (Slot slot : scheduler.startSome(Machine.freeMebibytes())) {
+      long held = running.stream().mapToLong(RunningJob::mebibytes).sum();
+      for (Slot slot : scheduler.startSome(Machine.mebibytesWith(held))) {
         started++;
         Path log = folders.log(started, slot.job());
         var places = new RunningJob.Places(root, log, folders.scratch().resolve("" + started));

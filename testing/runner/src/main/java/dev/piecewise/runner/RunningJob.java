@@ -111,6 +111,10 @@ final class RunningJob {
     return places;
   }
 
+  long mebibytes() {
+    return mebibytes;
+  }
+
   double seconds() {
     return (System.nanoTime() - began) / 1e9;
   }

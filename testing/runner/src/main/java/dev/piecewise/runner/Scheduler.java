@@ -53,23 +53,21 @@ final class Scheduler {
   /**
    * Starts all the jobs that are to start now.
    *
-   * @param freeMebibytes what the system has free, since other programs may have grown
+   * @param mebibytes what all jobs together may have now, which changes with other programs
    */
-  List<Slot> startSome(long freeMebibytes) {
+  List<Slot> startSome(long mebibytes) {
     var started = new ArrayList<Slot>();
-    long left = freeMebibytes;
-    for (Optional<Slot> slot = next(left); slot.isPresent(); slot = next(left)) {
+    for (Optional<Slot> slot = next(mebibytes); slot.isPresent(); slot = next(mebibytes)) {
       started.add(slot.get());
-      left -= slot.get().job().cost().mebibytes();
     }
     return started;
   }
 
-  private Optional<Slot> next(long freeMebibytes) {
+  private Optional<Slot> next(long mebibytes) {
     boolean batchIsDue = !batch.isEmpty() && runningCount(true) < batchJobsAllowed();
     // A batch job that is due waits for room, lest the others take each core that comes free.
     Optional<Job> job = batchIsDue ? Optional.of(batch.element()) : nextOther();
-    return job.filter(it -> running.isEmpty() || fits(it, freeMebibytes)).map(this::start);
+    return job.filter(it -> running.isEmpty() || fits(it, mebibytes)).map(this::start);
   }
 
   /** The longest. If it must wait for a long job's cores, the longest that fits passes it. */
@@ -115,10 +113,10 @@ final class Scheduler {
     return job.needs().batch() ? 1 : Math.min(job.needs().cores(), machine.cores().size());
   }
 
-  private boolean fits(Job job, long freeMebibytes) {
+  private boolean fits(Job job, long mebibytes) {
     long promised = running.stream().mapToLong(slot -> slot.job().cost().mebibytes()).sum();
     return coresFor(job) <= free.size()
-        && job.cost().mebibytes() <= Math.min(freeMebibytes, machine.mebibytes() - promised);
+        && promised + job.cost().mebibytes() <= mebibytes;
   }
 
   private Slot start(Job job) {
