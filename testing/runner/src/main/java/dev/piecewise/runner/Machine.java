@@ -20,8 +20,7 @@ record Machine(List<Integer> cores, long mebibytes, boolean isolates) {
     List<Integer> cores = parseCores(field(Path.of("/proc/self/status"), "Cpus_allowed_list"));
     // A container's quota of CPU time can be less than its affinity.
     int usable = Math.min(cores.size(), Runtime.getRuntime().availableProcessors());
-    return new Machine(
-        cores.subList(0, usable), mebibytesWith(0), isolates);
+    return new Machine(cores.subList(0, usable), mebibytesWith(0), isolates);
   }
 
   /** What the tests may have in all, given what they hold now. */

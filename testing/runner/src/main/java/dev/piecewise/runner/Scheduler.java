@@ -115,8 +115,7 @@ final class Scheduler {
 
   private boolean fits(Job job, long mebibytes) {
     long promised = running.stream().mapToLong(slot -> slot.job().cost().mebibytes()).sum();
-    return coresFor(job) <= free.size()
-        && promised + job.cost().mebibytes() <= mebibytes;
+    return coresFor(job) <= free.size() && promised + job.cost().mebibytes() <= mebibytes;
   }
 
   private Slot start(Job job) {
