@@ -67,6 +67,9 @@ if the witness goes back with the disks, as it does in a snapshot of a local clu
 A folder of the history that was given up has the higher epoch there, and nothing else keeps it from spreading. That was B16's first form, in which live replicas erased themselves.
 Two cases of `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` play it.
 
+One of them failed at first, in a restart of all nodes. The node with Tuesday's folder waited because the witness had an older topology than its own, and the directory, which alone could replace that, waited for the node.
+Before disk marks, two nodes could outvote it by their clocks. Now a node whose disk is old, and whose topology the record has not come from, takes part in the directory's election as a lost log, and in no other.
+
 ## B199
 
 `recover` now declares a loss, which is what makes later children draw their ids, only if there is a lost node, a group without a quorum, an earlier recovery, or a split that the topology lacks.

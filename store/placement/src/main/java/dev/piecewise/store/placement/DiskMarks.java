@@ -51,6 +51,10 @@ final class DiskMarks {
     return history.standing() == Standing.ORIGINAL;
   }
 
+  boolean covers(List<DiskMark> onRecord) {
+    return onRecord.stream().allMatch(history::covers);
+  }
+
   /** The mark to show. There is none until the outcome of the last comparison is durable. */
   Optional<DiskMark> durable() {
     return Optional.ofNullable(durable).filter(mark -> mark.serial() == written.serial());
@@ -68,7 +72,7 @@ final class DiskMarks {
             .mapToLong(DiskMark::serial)
             .reduce(0, Math::max);
     var changes = new ArrayList<Disk.Change>();
-    if (!onRecord.stream().allMatch(history::covers)) {
+    if (!covers(onRecord)) {
       context.mark("old disk found");
       changes.add(localReplicas.markRolledBack());
       history = history.coveringUpTo(highest).as(Standing.OLD);

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The replicas on a host's node, by group. Each of the first three sets holds the next. */
@@ -149,13 +150,13 @@ final class LocalReplicas {
   }
 
   /** The chart is no older than this start, so the replicas that it lists are not former ones. */
-  void list(Topology topology, Context context) {
+  void list(Topology topology, IntPredicate groups, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();
       var listing =
           new ReplicaLifecycle.ListedInTopology(
               replicaGroup.membersEpoch(), topology.remaining(replicaGroup.hosts()));
-      if (!leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
+      if (groups.test(id) && !leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
         context.send(tenant(id, context), listing);
       }
     }

@@ -451,7 +451,9 @@ public final class NodeAgent implements Machine<Object> {
       passedAt = topology.epoch();
     }
     if (hasPassed()) {
-      localReplicas.list(topology, context);
+      localReplicas.list(topology, _ -> true, context);
+    } else if (restartCheck.mayElectOnlyTheDirectory()) {
+      localReplicas.list(topology, group -> group == ReplicaGroup.DIRECTORY, context);
     }
     if (sure) {
       localReplicas.evict(topology, context);

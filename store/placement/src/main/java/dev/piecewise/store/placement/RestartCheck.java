@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -29,6 +30,7 @@ final class RestartCheck {
   private boolean hasRecentTopology;
   private boolean hasComparedWithDirectory;
   private boolean isLogged;
+  private boolean isOfAnotherHistory;
 
   /** Whether this start is in the witness, or need not be. */
   private boolean isWitnessed;
@@ -55,6 +57,15 @@ final class RestartCheck {
 
   boolean hasPassed() {
     return hasRecentTopology && (isLogged || isWitnessed) && marks.durable().isPresent();
+  }
+
+  /**
+   * Whether the disk is old, and has a topology that the record has not come from. Only the
+   * directory can replace that, and after a power cut its election may need this node, as a lost
+   * log.
+   */
+  boolean mayElectOnlyTheDirectory() {
+    return isOfAnotherHistory && marks.durable().isPresent();
   }
 
   /** Whether the directory has logged this start. Until then, the node keeps asking it. */
@@ -170,10 +181,11 @@ final class RestartCheck {
       Witness.Contents contents, Topology topology, Context context) {
     Optional<WitnessRecord> latest = contents.latest();
     Topology recorded = latest.map(WitnessRecord::topology).orElse(topology);
+    List<DiskMark> onRecord = marksIn(contents, context.self().node());
     if (latest.isEmpty() && !mayBeUnwritten(topology)) {
       problem = Optional.of("the witness has no record");
       return Optional.empty();
-    } else if (recorded.epoch() < epochWhenAsked) {
+    } else if (recorded.epoch() < epochWhenAsked && marks.covers(onRecord)) {
       problem = Optional.of("the witness has an older topology than this node");
       return Optional.empty();
     } else if (!recorded
@@ -183,13 +195,18 @@ final class RestartCheck {
       follow(recorded, topology, context);
       return Optional.empty();
     }
-    marks.compare(marksIn(contents, context.self().node()), context);
+    marks.compare(onRecord, context);
+    isOfAnotherHistory =
+        marks.verdict() == DiskVerdict.OLD
+            && !topology.equals(Topology.NONE)
+            && !isOfOneHistory(topology, recorded);
     // Any other disk keeps the topology that fits its data, in case it is to be recovered.
     boolean adopts =
         (marks.isOriginal() || topology.equals(Topology.NONE))
             && recorded.epoch() > topology.epoch()
             && recorded.descendsFrom(topology);
-    if (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded))) {
+    if (isOfAnotherHistory
+        || (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded)))) {
       problem = Optional.of("the witness has a topology that this node's disk cannot take");
       return Optional.empty();
     }
@@ -198,6 +215,13 @@ final class RestartCheck {
     isWitnessed |= !marks.isOriginal();
     onMarkSynced(topology, context);
     return adopts ? Optional.of(recorded.since(topology.epoch())) : Optional.empty();
+  }
+
+  /** The node may have heard of a later topology since it asked, but had none before. */
+  private boolean isOfOneHistory(Topology own, Topology recorded) {
+    return recorded.epoch() > own.epoch()
+        ? recorded.descendsFrom(own)
+        : recorded.epoch() >= epochWhenAsked && own.descendsFrom(recorded);
   }
 
   /** Any later witness had a record before a node was told of it. */
