@@ -630,3 +630,20 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+# Log positions in every check
+
+[The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) has the reasons.
+
+| Change | Why it is as strict |
+|---|---|
+| Every check of a replica, table or participant runs the machine from a node's blueprint | No bound, workload or goal changed. They now also run log positions and recovery point checks |
+| The checks of one log run it as a shard's, where it had no id | The directory's log, which is what they ran, has `replication.safety.directory.*` with the same bounds as `deep` and `overtaken-leader`, and runs in every check of the whole cluster |
+| `two-conflicting`, `abandoned-attempt`, `split.straddling` and `split.crashing` have an instant fetcher | They had no fetcher. `split.crashing` still runs, but no longer counts among the plan's refinements, since the model then stands for other pieces |
+| `CitedPlacesTest` is the check `store.log-positions` | The same search, monitor and invariants. It also demands a position in a `ChunkAck` |
+| The schedules `suspect-votes` and `suspect-acknowledges` play on the directory's log | That is the log that they played on. A shard's leader has a second defence |
+| `fellow-is-told-before-the-log` ends in "a vote never changes" | That is the promise which its patch names. The early answer is now held, so the monitor sees the second vote first |
+| `old-disk-counts-at-once` also makes the first election a recovery point | Without one a replica throws as it leads, as a node's did |
+| The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
+| `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
+| `placement.splitter` answers each request | The splitter's handler for that had never run |

@@ -3,6 +3,7 @@ package dev.piecewise.checker;
 import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -52,6 +53,11 @@ public final class Piece {
       all.add(face);
     }
     return with(new PrimitivePiece.Binding(List.copyOf(all), factory, List.of()));
+  }
+
+  /** Binds a machine as a node does. */
+  public Piece bind(Blueprint blueprint) {
+    return with(new PrimitivePiece.Binding(blueprint.interfaces(), blueprint.factory(), List.of()));
   }
 
   /** Adds one model that answers at all of these addresses. */

@@ -1,5 +1,7 @@
 package dev.piecewise.machine;
 
+import java.util.Optional;
+
 /**
  * One model that answers at several addresses, as a replicated service does. In {@link #receive},
  * {@link Context#self()} is the address that the message was sent to. It outlives the crashes of
@@ -8,4 +10,16 @@ package dev.piecewise.machine;
 public interface SharedModel<M> extends Machine<M>, Spontaneous {
   /** A node with one of this model's addresses crashed, and its local messages are lost. */
   void crashed(int node, Crash crash);
+
+  /**
+   * The refinement mapping: what this model says of a message. A real message and the model's are
+   * compared by this, and the model is given its inputs in this form. Erase only what no model can
+   * predict, such as a random name, and hold the real values to their promises with a monitor.
+   *
+   * @return empty for a message of which the model says nothing, such as one that the real piece
+   *     sends to itself on a public interface
+   */
+  default Optional<Object> abstractionOf(Object message) {
+    return Optional.of(message);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.runtime;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
@@ -36,6 +37,12 @@ public record MachineBinding(
     List<Interface<?>> faces = Stream.concat(Stream.of(main), Stream.of(others)).toList();
     return new MachineBinding(
         factory, faces, StorageKind.NONE, main.name(), Map.of(), Mail.UNCOUNTED);
+  }
+
+  public static MachineBinding of(Blueprint blueprint) {
+    List<Interface<?>> faces = blueprint.interfaces();
+    return of(
+        blueprint.factory(), faces.getFirst(), faces.stream().skip(1).toArray(Interface<?>[]::new));
   }
 
   public MachineBinding storing(StorageKind otherStorage) {

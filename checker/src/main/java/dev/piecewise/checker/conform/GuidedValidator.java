@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 
 /** Follows a recording with one state of a model, which is stepped in place as a guide directs. */
 public final class GuidedValidator<M extends SharedModel<?>> implements TraceValidator {
@@ -86,7 +87,7 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     void run() {
       try {
         if (boundary.shows(recordedStep)) {
-          match();
+          abstracted().ifPresent(this::match);
         }
         guide.notice(recordedStep, this);
       } catch (UnexpectedInput rejection) {
@@ -98,7 +99,13 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
       }
     }
 
-    private void match() {
+    private Optional<RecordedStep> abstracted() {
+      return recordedStep.message() == null
+          ? Optional.of(recordedStep)
+          : model.abstractionOf(recordedStep.message()).map(recordedStep::withMessage);
+    }
+
+    private void match(RecordedStep abstracted) {
       if (recordedStep.isEnd()) {
         expectedSends.forgive(recordedStep);
         model.crashed(recordedStep.node(), Crash.INTACT_DISK);
@@ -112,11 +119,11 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
         }
       }
       Letter due = expectedSends.dueAt(recordedStep);
-      if (due != null && !expectedSends.pay(recordedStep)) {
+      if (due != null && !expectedSends.pay(abstracted)) {
         throw new ConformanceViolation(recordedStep, "Here the model sends " + due + ".");
       }
       if (recordedStep.kind() == RecordedStep.Kind.TOOK) {
-        expectedSends.add(recordedStep, deliver(recordedStep));
+        expectedSends.add(recordedStep, deliver(abstracted));
       }
       explained += recordedStep.message() == null ? 0 : 1;
     }
@@ -125,7 +132,18 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
     private List<Letter> deliver(RecordedStep taken) {
       var context = new ModelStepContext(taken.to(), _ -> 0);
       ((SharedModel<Object>) model).receive(taken.message(), context);
-      return context.sent;
+      return abstracted(context.sent);
+    }
+
+    private List<Letter> abstracted(List<Letter> sent) {
+      return sent.stream()
+          .flatMap(
+              it ->
+                  model
+                      .abstractionOf(it.message())
+                      .map(message -> new Letter(it.to(), message))
+                      .stream())
+          .toList();
     }
 
     @Override
@@ -167,7 +185,7 @@ public final class GuidedValidator<M extends SharedModel<?>> implements TraceVal
               "its guide took '" + modelAction.name() + "' for a hidden step");
         }
         maySend = false;
-        expectedSends.add(recordedStep, context.sent);
+        expectedSends.add(recordedStep, abstracted(context.sent));
       }
       return true;
     }

@@ -25,6 +25,10 @@ public record RecordedStep(
     CRASHED
   }
 
+  RecordedStep withMessage(Object other) {
+    return new RecordedStep(stamp, machine, kind, to, other, bytes);
+  }
+
   public int node() {
     return machine.node();
   }

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * interfaces, and sends the messages and makes the marks that its code has in it. Its code is its
  * machines' classes, and those that they name in their own packages and below.
  */
-final class CoverageTargets {
+public final class CoverageTargets {
   private final String piece;
   private final Set<String> messages;
   private final Set<String> seen = new HashSet<>();
@@ -69,7 +69,7 @@ final class CoverageTargets {
   }
 
   /** The names of all the kinds of a sealed type or an enum. An open type has none to tell. */
-  static Stream<String> kindsOf(Class<?> type) {
+  public static Stream<String> kindsOf(Class<?> type) {
     if (type.isEnum()) {
       return Stream.of(type.getEnumConstants()).map(CoverageHits::nameOf);
     } else if (type.isSealed()) {

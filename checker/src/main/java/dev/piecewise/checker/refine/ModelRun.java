@@ -22,13 +22,24 @@ public final class ModelRun {
   /** Each way to explain the run so far, with the way that it came from one real step earlier. */
   private final List<Map<Candidate, Candidate>> origins = new ArrayList<>();
 
+  private final RefinementMapping mapping;
+
   public ModelRun(Check check) {
-    var start = new Candidate(new ModelStates(ClosedSystem.ofModel(check)).start(), Renaming.NONE);
+    mapping = new RefinementMapping(check);
+    var start =
+        new Candidate(new ModelStates(ClosedSystem.ofModel(check), mapping).start(), Renaming.NONE);
     origins.add(Map.of(start, start));
   }
 
   /** Follows a real step's visible events, which the acceptor must have let pass. */
-  public void follow(List<ObservedEvent> events) {
+  public void follow(List<ObservedEvent> visible) {
+    List<ObservedEvent> events = mapping.of(visible);
+    if (events.isEmpty()) {
+      var unchanged = new LinkedHashMap<Candidate, Candidate>();
+      origins.getLast().keySet().forEach(each -> unchanged.put(each, each));
+      origins.add(unchanged);
+      return;
+    }
     var step = new RealStep(events);
     List<Map<Candidate, Candidate>> explained =
         Stream.<Map<Candidate, Candidate>>generate(LinkedHashMap::new)

@@ -31,11 +31,13 @@ final class ModelStates {
   private static final Stimulus NOTHING = new Stimulus(null, null);
 
   final MatchCache matchCache = new MatchCache();
+  final RefinementMapping mapping;
   private final InternTables internTables;
   private final SuccessorRules successorRules;
   private final Map<Bytes, Node> nodes = new ConcurrentHashMap<>();
 
-  ModelStates(ClosedSystem closedSystem) {
+  ModelStates(ClosedSystem closedSystem, RefinementMapping mapping) {
+    this.mapping = mapping;
     internTables = new InternTables(closedSystem, new Coverage(closedSystem.check));
     successorRules = SuccessorRules.explaining(closedSystem.check);
   }
@@ -85,7 +87,7 @@ final class ModelStates {
     if (packedTransition.input() != null && !packedTransition.hasCrash()) {
       matchCache.habitOf(packedTransition.input()).learn(packedTransition.sightings());
     }
-    return new Transition(packedTransition.sightings(), node(next));
+    return new Transition(mapping.of(packedTransition.sightings()), node(next));
   }
 
   /** One state. There is one object for each, so identity is equality. */

@@ -25,16 +25,6 @@ final class RealStep {
             : null;
   }
 
-  static List<ObservedEvent> visiblePart(List<ObservedEvent> step) {
-    var visible = new ArrayList<ObservedEvent>(step.size());
-    for (ObservedEvent observedEvent : step) {
-      if (observedEvent.isSeenBy(ObservedEvent.REFINEMENT)) {
-        visible.add(observedEvent);
-      }
-    }
-    return visible;
-  }
-
   /** Whether only a step that the model takes of its own accord can match from an event on. */
   boolean isOwnDoing(int at) {
     return crash == null && !events.get(at).inbound();

@@ -48,7 +48,7 @@ public final class SubsetAutomaton {
     this.coverage = coverage;
     this.real = real;
     model = real.model();
-    states = new ModelStates(model);
+    states = new ModelStates(model, new RefinementMapping(real.check));
   }
 
   public RefinementState start() {
@@ -80,6 +80,10 @@ public final class SubsetAutomaton {
     };
   }
 
+  List<ObservedEvent> visiblePart(List<ObservedEvent> step) {
+    return states.mapping.visiblePart(step);
+  }
+
   /** Whether some run has had too many explanations to list. */
   public boolean hasOverflowed() {
     return overflowed;
@@ -100,7 +104,7 @@ public final class SubsetAutomaton {
 
     @Override
     public RefinementState after(List<ObservedEvent> step) {
-      List<ObservedEvent> visible = RealStep.visiblePart(step);
+      List<ObservedEvent> visible = visiblePart(step);
       Candidates result = visible.isEmpty() ? this : next.get(visible);
       if (result == null) {
         result = intern(follow(all, visible));

@@ -95,7 +95,7 @@ final class WitnessSearch implements RefinementState {
 
   @Override
   public RefinementState after(List<ObservedEvent> sightings) {
-    List<ObservedEvent> visible = RealStep.visiblePart(sightings);
+    List<ObservedEvent> visible = subsetAutomaton.visiblePart(sightings);
     if (visible.isEmpty()) {
       return this;
     }

@@ -45,7 +45,7 @@ final class RecordingHeader {
     }
   }
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int MOST_NODES = 4096;
   private static final int HEARD = 32;
   static final int BYTES = (HEARD + MOST_NODES) * Long.BYTES;

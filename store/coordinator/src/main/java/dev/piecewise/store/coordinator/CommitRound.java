@@ -31,8 +31,8 @@ final class CommitRound implements ShardRound {
   /** For each part, null until it is heard. */
   private final List<Vote> votes;
 
-  /** Where the votes are committed. An abort cites them too: an older disk may hold another. */
-  private final List<LogDependency> places = new ArrayList<>();
+  /** See {@link Shard.Decide#dependencies}. */
+  private final List<LogDependency> dependencies = new ArrayList<>();
 
   private boolean declined;
   private boolean withdrawn;
@@ -88,7 +88,7 @@ final class CommitRound implements ShardRound {
     if (reply instanceof Shard.Forgotten lost && hasVoteOn(lost.slot())) {
       return Optional.empty();
     }
-    if (!(reply instanceof Shard.Voted(_, int slot, Vote vote))) {
+    if (!(reply instanceof Shard.Voted(_, int slot, Vote vote, LogDependency position))) {
       return Optional.of(reply);
     }
     int part = partitionedTransaction.slots().indexOf(slot);
@@ -97,6 +97,9 @@ final class CommitRound implements ShardRound {
       return Optional.empty();
     }
     votes.set(part, !writes && vote instanceof Vote.Yes yes ? withinLimit(yes) : vote);
+    if (writes) {
+      dependencies.add(position);
+    }
     declined |= vote instanceof Vote.Declined;
     resultBytes += votes.get(part).resultBytes();
     if (vote instanceof Vote.No) {
@@ -109,14 +112,10 @@ final class CommitRound implements ShardRound {
     announce(!declined, routingTable, context);
     return Optional.of(
         new Shard.Voted(
-            attemptId, slot, tooLarge ? firstFailure() : partitionedTransaction.join(votes)));
-  }
-
-  @Override
-  public void note(LogDependency place) {
-    if (writes && votes.size() > 1 && !places.contains(place)) {
-      places.add(place);
-    }
+            attemptId,
+            slot,
+            tooLarge ? firstFailure() : partitionedTransaction.join(votes),
+            position));
   }
 
   private boolean hasVoteOn(int slot) {
@@ -171,8 +170,7 @@ final class CommitRound implements ShardRound {
     if (votes.size() == 1) {
       return;
     }
-    var bare = new Shard.Decide(attemptId, commit);
-    Shard.Request decide = places.isEmpty() ? bare : new Shard.DecideWithDependencies(bare, places);
+    var decide = new Shard.Decide(attemptId, commit, dependencies);
     for (int part = 0; part < votes.size(); part++) {
       if (!(votes.get(part) instanceof Vote.No)) {
         routingTable.of(partitionedTransaction.slots().get(part)).send(decide, context);

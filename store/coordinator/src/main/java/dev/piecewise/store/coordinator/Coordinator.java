@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -40,6 +41,10 @@ public final class Coordinator implements Machine<Object> {
     this.admission = new AdmissionControl(routingTable, coordinatorSettings);
     this.requestScheduler =
         new RequestScheduler(routingTable, attemptIdGenerator, admission, coordinatorSettings);
+  }
+
+  public static Blueprint blueprint(ShardMap map, CoordinatorSettings coordinatorSettings) {
+    return new Blueprint(INTERFACES, _ -> new Coordinator(map, coordinatorSettings));
   }
 
   /**
@@ -103,10 +108,7 @@ public final class Coordinator implements Machine<Object> {
   private void hear(Shard.Reply reply, Context context) {
     switch (reply) {
       case Shard.Voted voted -> requestScheduler.hear(voted.attempt(), reply, context);
-      case Shard.VotedWithPosition(var voted, var place) -> {
-        requestScheduler.note(voted.attempt(), place);
-        requestScheduler.hear(voted.attempt(), voted, context);
-      }
+
       case Shard.Forgotten forgotten -> requestScheduler.hear(forgotten.attempt(), reply, context);
       case Shard.Keys keys -> requestScheduler.hear(keys.attempt(), reply, context);
       case Shard.Counted counted -> requestScheduler.hear(counted.attempt(), reply, context);

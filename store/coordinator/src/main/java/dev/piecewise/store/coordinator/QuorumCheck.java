@@ -53,7 +53,7 @@ final class QuorumCheck implements ShardRound {
 
   @Override
   public Optional<Shard.Reply> hear(Shard.Reply reply, RoutingTable routingTable, Context context) {
-    if (reply instanceof Shard.Voted(_, int slot, Vote.Yes _)) {
+    if (reply instanceof Shard.Voted(_, int slot, Vote.Yes _, _)) {
       unanswered.removeIf(call -> call.slot() == slot);
       return unanswered.isEmpty() ? Optional.of(reply) : Optional.empty();
     }

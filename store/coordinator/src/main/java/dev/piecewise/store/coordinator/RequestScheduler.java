@@ -1,7 +1,6 @@
 package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
@@ -142,13 +141,6 @@ final class RequestScheduler {
         && runningRequest.ticks > 2 * (coordinatorSettings.resendTicks() + admission.delayTicks());
   }
 
-  void note(AttemptId attemptId, LogDependency place) {
-    RunningRequest runningRequest = running.get(attemptId.number());
-    if (runningRequest != null && runningRequest.shardRound.attempt().equals(attemptId)) {
-      runningRequest.shardRound.note(place);
-    }
-  }
-
   void hear(AttemptId attemptId, Shard.Reply reply, Context context) {
     RunningRequest runningRequest = running.get(attemptId.number());
     if (runningRequest == null || !runningRequest.shardRound.attempt().equals(attemptId)) {
@@ -220,7 +212,7 @@ final class RequestScheduler {
     } else if (shardRound.isStampCheck()) {
       runningRequest.stampChecked = true;
       start(runningRequest, context);
-    } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal)) {
+    } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal, _)) {
       switch (refusal) {
         case CONFLICT -> retry(runningRequest, context);
         case BUSY -> retryIfItQueued(runningRequest, context);

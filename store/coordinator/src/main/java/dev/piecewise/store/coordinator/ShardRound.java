@@ -2,7 +2,6 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -71,9 +70,6 @@ interface ShardRound {
 
   /** Takes a shard's reply, and gives that of the whole round once it is known. */
   Optional<Shard.Reply> hear(Shard.Reply reply, RoutingTable routingTable, Context context);
-
-  /** Takes the place of a vote that it is about to hear. */
-  default void note(LogDependency place) {}
 
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();

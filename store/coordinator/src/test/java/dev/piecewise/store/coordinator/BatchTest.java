@@ -72,13 +72,13 @@ class BatchTest {
     assertThat(rig.sent(Shard.Prepare.class)).isEmpty();
     answerRead(1);
     for (Shard.Prepare prepare : rig.sent(Shard.Prepare.class)) {
-      rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), YES));
+      rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), YES, Rig.POSITION));
     }
     assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
   }
 
   private void answerRead(int index) {
     Shard.Read read = rig.sent(Shard.Read.class).get(index);
-    rig.tell(new Shard.Voted(read.attempt(), read.part().slot(), YES));
+    rig.tell(new Shard.Voted(read.attempt(), read.part().slot(), YES, Rig.POSITION));
   }
 }

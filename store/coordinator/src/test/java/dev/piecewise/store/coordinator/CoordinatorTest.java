@@ -180,8 +180,8 @@ class CoordinatorTest {
     List<Shard.Prepare> prepares = rig.sent(Shard.Prepare.class);
     assertThat(rig.sent(Shard.Decide.class))
         .containsOnly(
-            new Shard.Decide(prepares.get(0).attempt(), false),
-            new Shard.Decide(prepares.get(2).attempt(), false));
+            new Shard.Decide(prepares.get(0).attempt(), false, List.of()),
+            new Shard.Decide(prepares.get(2).attempt(), false, List.of(Rig.POSITION)));
   }
 
   @Test
@@ -219,7 +219,7 @@ class CoordinatorTest {
       wide.ask(new Command.Run(List.of(new Op.Add(Bytes.of("key " + count), 1))));
       if (count >= 20_000) {
         Shard.Prepare oldest = unanswered.removeFirst();
-        wide.tell(new Shard.Voted(oldest.attempt(), oldest.part().slot(), YES));
+        wide.tell(new Shard.Voted(oldest.attempt(), oldest.part().slot(), YES, Rig.POSITION));
       }
       unanswered.addAll(wide.sent(Shard.Prepare.class));
       wide.sent.clear();
@@ -471,7 +471,9 @@ class CoordinatorTest {
 
   private void refuseClaim() {
     Shard.Prepare prepare = rig.sent(Shard.Prepare.class).getLast();
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
+    rig.tell(
+        new Shard.Voted(
+            prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT, Rig.POSITION));
   }
 
   private static Command.RunOnce once(long untilMillis) {
@@ -480,13 +482,15 @@ class CoordinatorTest {
 
   private Shard.Expire answerExpire(Vote vote) {
     Shard.Expire expire = rig.sent(Shard.Expire.class).getLast();
-    rig.tell(new Shard.Voted(expire.lookup().attempt(), expire.lookup().part().slot(), vote));
+    rig.tell(
+        new Shard.Voted(
+            expire.lookup().attempt(), expire.lookup().part().slot(), vote, Rig.POSITION));
     return expire;
   }
 
   /** Answers the prepare that was sent at this index. */
   private void vote(int index, Vote vote) {
     Shard.Prepare prepare = rig.sent(Shard.Prepare.class).get(index);
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote));
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote, Rig.POSITION));
   }
 }

@@ -191,7 +191,7 @@ final class Crowd {
       reply(
           rig,
           doneMillis + syncMillis,
-          new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes));
+          new Shard.Voted(prepare.attempt(), prepare.part().slot(), yes, Rig.POSITION));
     }
   }
 
@@ -200,7 +200,7 @@ final class Crowd {
     reply(
         rig,
         work(shard, workMillis[shard]),
-        new Shard.Voted(attemptId, subtransaction.slot(), known));
+        new Shard.Voted(attemptId, subtransaction.slot(), known, Rig.POSITION));
   }
 
   private double work(int shard, double millis) {

@@ -162,6 +162,6 @@ class DeadlinesTest {
   }
 
   private void vote(AttemptId attempt, int slot, Vote vote) {
-    rig.tell(new Shard.Voted(attempt, slot, vote));
+    rig.tell(new Shard.Voted(attempt, slot, vote, Rig.POSITION));
   }
 }

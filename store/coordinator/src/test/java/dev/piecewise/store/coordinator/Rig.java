@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
@@ -18,6 +19,9 @@ import java.util.function.BiPredicate;
 
 /** One coordinator with production settings, whose time passes only when a test says so. */
 final class Rig implements Context {
+  /** That of every vote. */
+  static final LogDependency POSITION = LogDependency.startOf(0);
+
   record Sent(Ref<?> to, Object message) {}
 
   static final CoordinatorSettings SETTINGS = CoordinatorSettings.production();

@@ -104,6 +104,8 @@ class SharedMemoryTest {
   }
 
   private static void vote(Rig rig, Shard.Prepare prepare, List<OpResult> found) {
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), new Vote.Yes(found)));
+    rig.tell(
+        new Shard.Voted(
+            prepare.attempt(), prepare.part().slot(), new Vote.Yes(found), Rig.POSITION));
   }
 }

@@ -110,7 +110,7 @@ final class DeferredVoteReplies {
       stirred |= lockManager.noteTold(pendingRequest);
     }
     if (pendingRequest.told) {
-      writePipeline.sendCitably(pendingRequest.client, untold.vote(), context);
+      context.send(pendingRequest.client, untold.vote());
     }
     return pendingRequest.told;
   }

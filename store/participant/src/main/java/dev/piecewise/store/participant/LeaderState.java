@@ -2,12 +2,17 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.table.Table;
 import java.util.Optional;
 
 /** What the parts of a leader work with. All of it is dropped when the reign ends. */
 final class LeaderState {
   final int shard;
   final long reign;
+
+  /** See {@link LeadershipStart#forcedAt}. */
+  final long forcedAt;
+
   final WritePipeline writePipeline;
   final SlotOwnership slotOwnership;
   final RowCache rowCache;
@@ -23,11 +28,14 @@ final class LeaderState {
       int shard,
       Optional<SlotRange> foundedWith,
       ShardMap map,
-      long reign,
+      Table.BecameLeader leadership,
+      String fetcher,
       ParticipantSettings participantSettings) {
     this.shard = shard;
-    this.reign = reign;
-    writePipeline = new WritePipeline(reign, participantSettings.limits().batchBytes());
+    reign = leadership.reign();
+    forcedAt = leadership.start().forcedAt();
+    writePipeline =
+        new WritePipeline(reign, leadership.start(), participantSettings.limits().batchBytes());
     slotOwnership = new SlotOwnership(foundedWith, map, writePipeline);
     rowCache = new RowCache(reign, writePipeline, participantSettings.limits().inlineBytes());
     splitCheckpoint = new SplitCheckpoint(writePipeline, participantSettings.copying());
@@ -35,7 +43,7 @@ final class LeaderState {
         new Keyspace(
             rowCache, writePipeline, splitCheckpoint, participantSettings.generationsKept());
     lockManager = new LockManager(rowCache, participantSettings);
-    verifiedRecoveryPoints = new VerifiedRecoveryPoints(this, participantSettings);
+    verifiedRecoveryPoints = new VerifiedRecoveryPoints(this, fetcher, participantSettings);
     deferredVoteReplies =
         new DeferredVoteReplies(writePipeline, lockManager, verifiedRecoveryPoints);
     shardAdmission = new ShardAdmission(rowCache, writePipeline, participantSettings.limits());

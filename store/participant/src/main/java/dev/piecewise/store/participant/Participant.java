@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -9,6 +10,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -67,6 +69,7 @@ public final class Participant implements Machine<Object> {
   private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
+  private final String fetcher;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -84,10 +87,30 @@ public final class Participant implements Machine<Object> {
 
   /** Takes the map with which the cluster was founded, never a later one. */
   public Participant(ShardMap founding, int shard, ParticipantSettings participantSettings) {
+    this(founding, shard, participantSettings, RecoveryPointFetcher.NAME);
+  }
+
+  private Participant(
+      ShardMap founding, int shard, ParticipantSettings participantSettings, String fetcher) {
+    this.fetcher = fetcher;
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
     this.participantSettings = participantSettings;
+  }
+
+  /**
+   * The participant of whichever shard it is named for.
+   *
+   * @param fetcher the name of the {@link RecoveryPointFetcher} on each of the shard's nodes
+   */
+  public static Blueprint blueprint(
+      ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
+    return new Blueprint(
+        INTERFACES,
+        self ->
+            new Participant(
+                founding, ReplicaGroup.idOf(self.name()), participantSettings, fetcher));
   }
 
   /** The rows of a table whose shard starts out with these keys. An empty table has none. */
@@ -152,7 +175,7 @@ public final class Participant implements Machine<Object> {
       return;
     }
     if (message instanceof RecoveryPointCheck.Invalidate(var ends, int node, long round)) {
-      List<Integer> against = shardLeader == null ? List.of() : shardLeader.doubt(ends);
+      List<Integer> against = shardLeader == null ? List.of() : shardLeader.invalidate(ends);
       context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
@@ -185,11 +208,11 @@ public final class Participant implements Machine<Object> {
 
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
-      case Table.BecameLeader(long number) -> {
+      case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
         shardLeader =
             new ShardLeader(
-                new LeaderState(shard, foundedWith, map, number, participantSettings),
+                new LeaderState(shard, foundedWith, map, leadership, fetcher, participantSettings),
                 participantSettings);
         shardLeader.begin(context);
       }
@@ -200,7 +223,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
-      case Table.LeadershipStart leadershipStart -> shardLeader.begins(leadershipStart);
+
       case Table.Torn _ -> shardLeader.onTorn();
       case Table.Written written -> shardLeader.written(written.number(), context);
       case Table.LeadershipConfirmed leadershipConfirmed ->

@@ -283,7 +283,10 @@ final class PrepareHandler {
     if (rowCache.hasLargeRows()) {
       writePipeline.sendOnceConfirmed(read.client, voted(read, vote));
     } else {
-      writePipeline.answerRead(read.client, voted(read, vote));
+      writePipeline.answerRead(
+          read.client,
+          new Shard.Voted(
+              read.attemptId, read.subtransaction.slot(), vote, writePipeline.committedPosition()));
     }
     shardAdmission.finish(read);
   }
@@ -337,7 +340,8 @@ final class PrepareHandler {
     if (asker.face().equals(PeerShard.SHARD)) {
       PeerShard.Message answer =
           vote.isPresent()
-              ? new PeerShard.VoteReport(attemptId, slot, PeerShard.VoteKind.of(vote.get()))
+              ? new PeerShard.VoteReport(
+                  attemptId, slot, PeerShard.VoteKind.of(vote.get()), writePipeline.position())
               : new PeerShard.Forgotten(attemptId, slot);
       writePipeline.sendOnceDurable(asker.as(PeerShard.SHARD), answer);
       return;
@@ -351,7 +355,8 @@ final class PrepareHandler {
       vote = preparedTransactions.unabridged(attemptId);
     }
     if (vote.isPresent()) {
-      writePipeline.sendOnceDurable(client, new Shard.Voted(attemptId, slot, vote.get()));
+      writePipeline.sendOnceDurable(
+          client, new Shard.Voted(attemptId, slot, vote.get(), writePipeline.position()));
     } else {
       context.mark("asked about a forgotten attempt");
       writePipeline.sendOnceDurable(client, new Shard.Forgotten(attemptId, slot));
@@ -367,7 +372,12 @@ final class PrepareHandler {
     return pendingRequest;
   }
 
-  private static Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
-    return new Shard.Voted(pendingRequest.attemptId, pendingRequest.subtransaction.slot(), vote);
+  /** For a message that waits for the changes so far, which include the vote if it is logged. */
+  private Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
+    return new Shard.Voted(
+        pendingRequest.attemptId,
+        pendingRequest.subtransaction.slot(),
+        vote,
+        writePipeline.position());
   }
 }

@@ -273,6 +273,16 @@ final class PreparedTransactions {
     }
   }
 
+  /**
+   * Asks for the other votes now, if it has not yet. A shard that has split answers with a route.
+   */
+  void hurry(AttemptId attemptId, Context context) {
+    Holder holder = holders.get(attemptId);
+    if (holder.gap == 0) {
+      askInTurn(holder, context);
+    }
+  }
+
   void patrol(Context context) {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {

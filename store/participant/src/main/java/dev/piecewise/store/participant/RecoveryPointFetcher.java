@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -15,12 +16,15 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Asks shards to {@linkplain RecoveryPointCheck vouch} for their origins, for all the leaders of a
+ * Asks shards for their {@linkplain RecoveryPointCheck recovery points}, for all the leaders of a
  * node. Each part of a wide attempt needs the word of every other, so one question serves all the
  * requests that came before it.
  */
 public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.ToFetcher> {
-  public static final List<Interface<?>> INTERFACES = List.of(RecoveryPointCheck.NOTARY);
+  public static final List<Interface<?>> INTERFACES = List.of(RecoveryPointCheck.FETCHER);
+
+  /** That of a node's only fetcher. */
+  public static final String NAME = "";
 
   private static final Duration TICK = Duration.ofMillis(200);
 
@@ -60,6 +64,10 @@ public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.To
   private long questions;
   private long ticks;
   private boolean tickDue;
+
+  public static Blueprint blueprint() {
+    return new Blueprint(INTERFACES, _ -> new RecoveryPointFetcher());
+  }
 
   @Override
   public void receive(RecoveryPointCheck.ToFetcher message, Context context) {
@@ -124,7 +132,7 @@ public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.To
     inquiry.lastQuestion = ++questions;
     var question =
         new RecoveryPointCheck.Question(
-            context.incarnation(), questions, context.self(RecoveryPointCheck.NOTARY));
+            context.incarnation(), questions, context.self(RecoveryPointCheck.FETCHER));
     for (int node : inquiry.owner.nodes()) {
       context.send(RecoveryPointCheck.at(node, inquiry.owner.shard()), question);
     }

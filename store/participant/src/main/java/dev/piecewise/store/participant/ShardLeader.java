@@ -50,9 +50,6 @@ final class ShardLeader {
   /** Whether the table must be mended before anything is recovered from it. */
   private boolean torn;
 
-  /** See {@link Table.LeadershipStart}. */
-  private long forcedAt;
-
   private boolean undecidedScanned;
   private int recoveriesLeft;
   private boolean batchesDue;
@@ -109,11 +106,6 @@ final class ShardLeader {
     firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
   }
 
-  void begins(Table.LeadershipStart leadershipStart) {
-    leaderState.writePipeline.begins(leadershipStart);
-    forcedAt = leadershipStart.forcedAt();
-  }
-
   void onTorn() {
     torn = true;
   }
@@ -143,6 +135,7 @@ final class ShardLeader {
 
   void learn(ShardMap news, Context context) {
     leaderState.slotOwnership.learn(news);
+    leaderState.verifiedRecoveryPoints.onMapChanged(context);
     if (isServing() && leaderState.slotOwnership.isFenced()) {
       prepareHandler.turnAwayStrays(context);
       moveOn(context);
@@ -180,19 +173,15 @@ final class ShardLeader {
           expireDeadlines(context);
         }
       }
-      case Shard.DecideWithDependencies(var decide, var cited) -> {
-        if (!holdsKeys(decide.attempt())) {
-          take(decide, context);
-        } else if (leaderState.verifiedRecoveryPoints.admits(
-            decide.attempt(), request, cited, context)) {
-          cited.forEach(leaderState.writePipeline::cite);
-          take(decide, context);
-        }
-      }
       case Shard.Decide decide -> {
-        prepareHandler.abandon(decide.attempt());
-        preparedTransactions.dropResults(decide.attempt(), context);
-        preparedTransactions.decide(decide.attempt(), decide.commit(), context);
+        if (!holdsKeys(decide.attempt())
+            || leaderState.verifiedRecoveryPoints.admits(decide, context)) {
+          prepareHandler.abandon(decide.attempt());
+          preparedTransactions.dropResults(decide.attempt(), context);
+          preparedTransactions.decide(decide.attempt(), decide.commit(), context);
+        } else if (leaderState.verifiedRecoveryPoints.lacksRouteFor(decide)) {
+          preparedTransactions.hurry(decide.attempt(), context);
+        }
       }
       case Shard.Withdraw(var attemptId, int slot, var client) -> {
         if (accepts(client, slot, leaderState.shardAdmission.hasRoomToResolve(), context)) {
@@ -231,12 +220,9 @@ final class ShardLeader {
           voteGarbageCollector.asked(seal);
         }
       }
-      case PeerShard.VoteReport voteReport -> preparedTransactions.heard(voteReport, context);
-      case PeerShard.VoteReportWithPosition(var voteReport, var place) -> {
+      case PeerShard.VoteReport voteReport -> {
         if (holdsKeys(voteReport.attempt())
-            && leaderState.verifiedRecoveryPoints.admits(
-                voteReport, message, List.of(place), context)) {
-          leaderState.writePipeline.cite(place);
+            && leaderState.verifiedRecoveryPoints.admits(voteReport, context)) {
           preparedTransactions.heard(voteReport, context);
         }
       }
@@ -265,8 +251,13 @@ final class ShardLeader {
 
   void take(SplitTransfer.Message message, Context context) {
     switch (message) {
-      case SplitTransfer.ChunkAck chunkAck -> splitSender.take(chunkAck, context);
-      case SplitTransfer.WithDependencies withDependencies -> take(withDependencies, context);
+      case SplitTransfer.ChunkAck chunkAck -> {
+        // A split that can still be called off must not depend on its child.
+        if (!splitSender.isEndedBy(chunkAck)
+            || leaderState.verifiedRecoveryPoints.admits(chunkAck, context)) {
+          splitSender.take(chunkAck, context);
+        }
+      }
       case SplitTransfer.Mismatch mismatch -> splitSender.take(mismatch, context);
       case SplitTransfer.CheckPosition check -> {
         if (leaderState.shardAdmission.hasRoomToResolve()) {
@@ -279,7 +270,9 @@ final class ShardLeader {
         }
       }
       case SplitTransfer.SplitChunk splitChunk -> {
-        if (!splitChildRecovery.isUnderWay() && splitReceiver.take(splitChunk, context)) {
+        if ((!splitChunk.last() || leaderState.verifiedRecoveryPoints.admits(splitChunk, context))
+            && !splitChildRecovery.isUnderWay()
+            && splitReceiver.take(splitChunk, context)) {
           context.mark("inherited slots");
           recoverAgain(context);
         }
@@ -288,37 +281,30 @@ final class ShardLeader {
     moveOn(context);
   }
 
-  private void take(SplitTransfer.WithDependencies withDependencies, Context context) {
-    // A split that can still be called off must not depend on its child.
-    if (withDependencies.message() instanceof SplitTransfer.ChunkAck chunkAck
-        && !splitSender.isEndedBy(chunkAck)) {
-      take(chunkAck, context);
-    } else if (leaderState.verifiedRecoveryPoints.admits(withDependencies, context)) {
-      withDependencies.cited().forEach(leaderState.writePipeline::cite);
-      take(withDependencies.message(), context);
-    }
-  }
-
   void take(RecoveryPointCheck.Question question, Context context) {
     if (leaderState.shardAdmission.hasRoomToResolve()) {
       leaderState.writePipeline.sendOnceConfirmed(
-          question.notary(),
+          question.fetcher(),
           new RecoveryPointCheck.Answer(
-              question.incarnation(), question.number(), leaderState.writePipeline.origin()));
+              question.incarnation(),
+              question.number(),
+              leaderState.writePipeline.recoveryPoint()));
     }
     moveOn(context);
   }
 
   /** Returns the messages that have waited for this answer. */
   List<Object> take(RecoveryPointCheck.Verified answer, Context context) {
-    return leaderState.verifiedRecoveryPoints.heard(answer, context);
+    List<Object> released = leaderState.verifiedRecoveryPoints.heard(answer, context);
+    moveOn(context);
+    return released;
   }
 
   /** Returns the shards that lack what it has acted on, even if it has yet to log that. */
-  List<Integer> doubt(List<LogExtent> ends) {
-    ends.forEach(end -> leaderState.verifiedRecoveryPoints.doubt(end.shard()));
+  List<Integer> invalidate(List<LogExtent> ends) {
+    ends.forEach(end -> leaderState.verifiedRecoveryPoints.invalidate(end.shard()));
     return ends.stream()
-        .filter(leaderState.writePipeline::citesMoreThan)
+        .filter(leaderState.writePipeline::dependsOnMoreThan)
         .map(LogExtent::shard)
         .toList();
   }
@@ -331,7 +317,8 @@ final class ShardLeader {
       case Reconciliation.Inspect inspect -> inspect(inspect, context);
       case Reconciliation.HandOver(var range) -> splitSender.handOver(range, context);
       case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
-      case Reconciliation.NoteLoss(long name) -> leaderState.keyspace.noteLoss(name, forcedAt);
+      case Reconciliation.NoteLoss(long name) ->
+          leaderState.keyspace.noteLoss(name, leaderState.forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
       case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
         context.mark(commit ? "was forced to commit" : "was forced to abort");
@@ -504,8 +491,8 @@ final class ShardLeader {
   }
 
   private void inspect(Reconciliation.Inspect order, Context context) {
-    // A forced log goes on without a canvass.
-    leaderState.verifiedRecoveryPoints.doubtAll();
+    // A forced log goes on without a rollback check.
+    leaderState.verifiedRecoveryPoints.invalidateAll();
     boolean owner = leaderState.slotOwnership.ownsAny();
     if (owner) {
       voteGarbageCollector.restoreSeal(order.forgottenBelow(), context);
@@ -624,7 +611,7 @@ final class ShardLeader {
     if (!leaderState.slotOwnership.ownsAny()) {
       return;
     }
-    leaderState.keyspace.noteForced(forcedAt);
+    leaderState.keyspace.noteForced(leaderState.forcedAt);
     recoveriesLeft = rows.size();
     for (Disk.Row row : rows) {
       var prepared = (ShardRow.Prepared) row.value();

@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
@@ -57,13 +58,17 @@ final class SplitChunkSender {
   }
 
   void send(List<Disk.Change> changes, boolean last, Context context) {
-    parcel = new SplitTransfer.SplitChunk(chunkId, changes, last, context.self(SplitTransfer.PEER));
+    List<LogDependency> dependencies = last ? writePipeline.positionAndDependencies() : List.of();
+    parcel =
+        new SplitTransfer.SplitChunk(
+            chunkId, changes, last, context.self(SplitTransfer.PEER), dependencies);
     post(context);
   }
 
   void resume(List<Disk.Change> drops, List<SplitTransfer.ChunkId> after, Context context) {
     var first =
-        new SplitTransfer.SplitChunk(chunkId, drops, false, context.self(SplitTransfer.PEER));
+        new SplitTransfer.SplitChunk(
+            chunkId, drops, false, context.self(SplitTransfer.PEER), List.of());
     parcel = new SplitTransfer.Resume(first, after);
     post(context);
   }

@@ -74,7 +74,9 @@ final class SplitReceiver {
     }
     if (chunkId.equals(taken) && leaderState.shardAdmission.hasRoomToResolve()) {
       leaderState.writePipeline.sendOnceDurable(
-          splitChunk.parent(), new SplitTransfer.ChunkAck(chunkId, context.self().node()));
+          splitChunk.parent(),
+          new SplitTransfer.ChunkAck(
+              chunkId, context.self().node(), leaderState.writePipeline.position()));
     }
     if (due) {
       // Rows of a range that was just deleted must not join that write.

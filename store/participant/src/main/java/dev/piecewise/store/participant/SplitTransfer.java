@@ -59,12 +59,19 @@ public final class SplitTransfer {
    * Changes for the child's table; answered by {@link ChunkAck}.
    *
    * @param last whether the parent has given the slots up. Then the changes make the child own them
+   * @param dependencies none but for the last: the position at which the parent gave the slots up,
+   *     and then all that its log depends on
    */
   public record SplitChunk(
-      ChunkId label, List<Disk.Change> changes, boolean last, Ref<Message> parent)
+      ChunkId label,
+      List<Disk.Change> changes,
+      boolean last,
+      Ref<Message> parent,
+      List<LogDependency> dependencies)
       implements Message {
     public SplitChunk {
       changes = List.copyOf(changes);
+      dependencies = List.copyOf(dependencies);
     }
   }
 
@@ -97,22 +104,6 @@ public final class SplitTransfer {
   public record Mismatch(ChunkId label, ChunkId taken, Optional<SlotRange> owned)
       implements Message {}
 
-  /**
-   * A last {@link SplitChunk} or a {@link ChunkAck}, with all that its receiver then depends on.
-   * The sender's own place comes first.
-   */
-  public record WithDependencies(Message message, List<LogDependency> cited) implements Message {
-    public WithDependencies {
-      cited = List.copyOf(cited);
-    }
-
-    int sender() {
-      return message instanceof ChunkAck chunkAck
-          ? chunkAck.node()
-          : ((SplitChunk) message).parent().node();
-    }
-  }
-
-  /** The child's log has the parcel. Its leader is on this node. */
-  public record ChunkAck(ChunkId label, int node) implements Message {}
+  /** The child's log has the chunk by this position. Its leader is on this node. */
+  public record ChunkAck(ChunkId label, int node, LogDependency position) implements Message {}
 }

@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,10 +16,11 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The origins that other shards have {@linkplain RecoveryPointCheck vouched} for, and the messages
- * that wait for that. A leader acts on a citation only if its origin was vouched for in this reign,
- * and since the last canvass about its shard. A canvass in turn waits for the leader. So either the
- * canvass hears of a citation, or the leader hears that the cited shard has begun anew.
+ * The recovery points that other shards have {@linkplain RecoveryPointCheck confirmed}, and the
+ * messages that wait for that. A leader acts on a position only if its recovery point was verified
+ * in this leadership, and since the last rollback check about its shard. A rollback check in turn
+ * waits for the leader. So either that check hears of a dependency, or the leader hears that the
+ * other shard has begun anew.
  *
  * <p>Nothing here is stored, and it repeats no request by itself. A message that is lost or dropped
  * is sent again or asked for, and then has its request repeated.
@@ -28,6 +30,7 @@ final class VerifiedRecoveryPoints {
   private static final String SPLIT = "split";
 
   private final LeaderState leaderState;
+  private final String fetcher;
   private final int patience;
   private final Map<Integer, LogDependency> origins = new TreeMap<>();
 
@@ -39,8 +42,10 @@ final class VerifiedRecoveryPoints {
 
   private long requests;
 
-  /** The last request from before a canvass. */
-  private long doubted;
+  /** The last request from before a rollback check. */
+  private long invalidated;
+
+  private record Report(AttemptId attempt, int slot) {}
 
   private record Held(Object message, LogDependency origin) {}
 
@@ -48,20 +53,23 @@ final class VerifiedRecoveryPoints {
     /** By subject, so that repeats take no room. */
     final Map<Object, Held> held = new LinkedHashMap<>();
 
+    /** Whether the map lacked its shard when it was to be asked. */
+    boolean unrouted;
+
     long lastRequest;
     int patrolsLeft;
   }
 
-  VerifiedRecoveryPoints(LeaderState leaderState, ParticipantSettings participantSettings) {
+  VerifiedRecoveryPoints(
+      LeaderState leaderState, String fetcher, ParticipantSettings participantSettings) {
+    this.fetcher = fetcher;
     this.leaderState = leaderState;
     patience = participantSettings.patience().beforeResolving();
   }
 
   /** Asks ahead for what the decision on this attempt will need. */
   void expectFellowsOf(PendingRequest pendingRequest, Context context) {
-    if (!leaderState.writePipeline.isCitable()) {
-      return;
-    }
+
     var unheard = new ArrayList<ShardMap.Owner>(0);
     for (int slot : pendingRequest.slots) {
       ShardMap.Owner fellow = leaderState.slotOwnership.map().ownerOf(slot);
@@ -89,36 +97,61 @@ final class VerifiedRecoveryPoints {
                         > 0);
   }
 
-  /** Whether a vote or decision may be acted on now. If not, {@link #heard} may return it. */
-  boolean admits(Object subject, Object message, List<LogDependency> cited, Context context) {
+  /**
+   * Whether a message may be acted on now, in which case the next write depends on its positions.
+   * If not, {@link #heard} may return it.
+   */
+  boolean admits(Shard.Decide decide, Context context) {
+    return admits(decide.attempt(), decide, decide.dependencies(), context);
+  }
+
+  boolean admits(PeerShard.VoteReport report, Context context) {
+    return admits(
+        new Report(report.attempt(), report.slot()), report, List.of(report.position()), context);
+  }
+
+  boolean admits(SplitTransfer.SplitChunk last, Context context) {
+    return admitsOfSplit(last, last.parent().node(), last.dependencies(), context);
+  }
+
+  boolean admits(SplitTransfer.ChunkAck ack, Context context) {
+    return admitsOfSplit(ack, ack.node(), List.of(ack.position()), context);
+  }
+
+  private boolean admits(
+      Object subject, Object message, List<LogDependency> dependencies, Context context) {
     var unheard = new ArrayList<LogDependency>(0);
-    for (LogDependency place : cited) {
-      if (!isVouchedFor(place)) {
+    for (LogDependency place : dependencies) {
+      if (!isVerified(place)) {
         if (place.shard() == leaderState.shard) {
           // This shard may have lost that vote, and cast another since.
-          context.mark("dropped a citation of another origin");
+          context.mark("dropped a position under another recovery point");
           return false;
         }
         unheard.add(place);
       }
     }
     if (unheard.isEmpty()) {
+      dependencies.forEach(leaderState.writePipeline::dependOn);
       return true;
     }
     Queue queue = hold(subject, message, unheard.getLast());
-    if (queue.lastRequest <= doubted || queue.patrolsLeft == 0) {
+    queue.unrouted = !isInMap(unheard.getLast());
+    if (queue.lastRequest <= invalidated || queue.patrolsLeft == 0) {
       request(queue, ownersOf(unheard), context);
     }
     return false;
   }
 
-  /** The same for a message of a split, whose sender may be in no map. */
-  boolean admits(SplitTransfer.WithDependencies message, Context context) {
-    LogDependency place = message.cited().getFirst();
-    if (isVouchedFor(place)) {
+  /** Its sender may be in no map. Only the sender's own position, the first, is verified. */
+  private boolean admitsOfSplit(
+      Object message, int node, List<LogDependency> dependencies, Context context) {
+    LogDependency place = dependencies.getFirst();
+    if (isVerified(place)) {
+      dependencies.forEach(leaderState.writePipeline::dependOn);
       return true;
     }
-    var sender = new ShardMap.Owner(place.shard(), List.of(message.sender()), ShardMap.FOUNDING);
+    var sender = new ShardMap.Owner(place.shard(), List.of(node), ShardMap.FOUNDING);
     request(hold(SPLIT, message, place), List.of(sender), context);
     return false;
   }
@@ -128,7 +161,7 @@ final class VerifiedRecoveryPoints {
     RecoveryPointCheck.RequestId requestId = news.name();
     if (requestId.incarnation() != context.incarnation()
         || requestId.reign() != leaderState.reign
-        || requestId.number() <= doubted) {
+        || requestId.number() <= invalidated) {
       return List.of();
     }
     leaderState.deferredVoteReplies.stir();
@@ -141,21 +174,39 @@ final class VerifiedRecoveryPoints {
         if (held.origin().equals(origin)) {
           released.add(held.message());
         } else {
-          context.mark("dropped a citation of another origin");
+          context.mark("dropped a position under another recovery point");
         }
       }
     }
     return released;
   }
 
-  void doubt(int shard) {
-    origins.remove(shard);
-    doubted = requests;
+  /** Whether a decision waits for a child of which this shard has yet to hear. */
+  boolean lacksRouteFor(Shard.Decide decide) {
+    return decide.dependencies().stream().anyMatch(it -> !isVerified(it) && !isInMap(it));
   }
 
-  void doubtAll() {
+  /** Asks the shards that have just come into the map. */
+  void onMapChanged(Context context) {
+    queues.forEach(
+        (shard, queue) -> {
+          List<ShardMap.Owner> owners =
+              queue.unrouted ? ownersOf(List.of(LogDependency.startOf(shard))) : List.of();
+          if (!owners.isEmpty()) {
+            queue.unrouted = false;
+            request(queue, owners, context);
+          }
+        });
+  }
+
+  void invalidate(int shard) {
+    origins.remove(shard);
+    invalidated = requests;
+  }
+
+  void invalidateAll() {
     origins.clear();
-    doubted = requests;
+    invalidated = requests;
   }
 
   void patrol(Set<AttemptId> undecided) {
@@ -173,18 +224,22 @@ final class VerifiedRecoveryPoints {
   private static boolean isSettled(Object subject, Set<AttemptId> undecided) {
     return switch (subject) {
       case AttemptId attemptId -> !undecided.contains(attemptId);
-      case PeerShard.VoteReport stance -> !undecided.contains(stance.attempt());
+      case Report report -> !undecided.contains(report.attempt());
       default -> false;
     };
   }
 
-  private boolean isVouchedFor(LogDependency place) {
+  private boolean isVerified(LogDependency place) {
     return place
         .origin()
         .equals(
             place.shard() == leaderState.shard
-                ? leaderState.writePipeline.origin()
+                ? leaderState.writePipeline.recoveryPoint()
                 : origins.get(place.shard()));
+  }
+
+  private boolean isInMap(LogDependency position) {
+    return !leaderState.slotOwnership.map().rangesOf(position.shard()).isEmpty();
   }
 
   private Queue hold(Object subject, Object message, LogDependency awaited) {
@@ -195,7 +250,7 @@ final class VerifiedRecoveryPoints {
 
   private void request(Queue queue, List<ShardMap.Owner> shards, Context context) {
     boolean isRepeat =
-        queue.lastRequest > doubted
+        queue.lastRequest > invalidated
             || shards.stream().anyMatch(it -> expected.containsKey(it.shard()));
     request(shards, isRepeat, context);
     queue.lastRequest = requests;
@@ -209,12 +264,12 @@ final class VerifiedRecoveryPoints {
         new RecoveryPointCheck.RequestId(context.incarnation(), leaderState.reign, ++requests);
     var request =
         new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD));
-    context.send(RecoveryPointCheck.NOTARY.at(self), request);
+    context.send(RecoveryPointCheck.FETCHER.at(self, fetcher), request);
     if (isRepeat) {
       leaderState.slotOwnership.map().rangesOf(leaderState.shard).stream()
           .flatMap(range -> range.owner().nodes().stream())
           .filter(node -> node != self)
-          .forEach(node -> context.send(RecoveryPointCheck.NOTARY.at(node), request));
+          .forEach(node -> context.send(RecoveryPointCheck.FETCHER.at(node, fetcher), request));
     }
   }
 

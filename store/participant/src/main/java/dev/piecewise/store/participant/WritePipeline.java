@@ -6,9 +6,9 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
-import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
@@ -45,14 +45,14 @@ final class WritePipeline {
 
   private long bytes;
 
-  /** Where the reign's writes begin in the log, or null if nobody cites this shard. */
-  private LogDependency start;
+  /** Where the leadership's writes begin in the log. */
+  private final LogDependency start;
 
   /** What the next write depends on, by shard. */
-  private final Map<Integer, LogDependency> cited = new TreeMap<>();
+  private final Map<Integer, LogDependency> nextDependencies = new TreeMap<>();
 
   /** What the whole table depends on, and so does a child that takes some of its rows. */
-  private final Map<Integer, LogDependency> everCited = new TreeMap<>();
+  private final Map<Integer, LogDependency> allDependencies = new TreeMap<>();
 
   /** A change to one of these rows is marked in the same write: see {@link SplitCheckpoint}. */
   private List<RowKeys.Range> marked = List.of();
@@ -79,9 +79,11 @@ final class WritePipeline {
     long confirm;
   }
 
-  WritePipeline(long reign, int batchBytes) {
+  WritePipeline(long reign, LeadershipStart leadershipStart, int batchBytes) {
     this.reign = reign;
     this.batchBytes = batchBytes;
+    start = leadershipStart.position();
+    leadershipStart.dependencies().forEach(it -> allDependencies.put(it.shard(), it));
   }
 
   void put(Bytes row, ShardRow value) {
@@ -118,50 +120,33 @@ final class WritePipeline {
     }
   }
 
-  void begins(Table.LeadershipStart leadershipStart) {
-    start = leadershipStart.place();
-    leadershipStart.cited().forEach(place -> everCited.put(place.shard(), place));
-  }
-
   /** Notes that the changes from now on may depend on this. */
-  void cite(LogDependency place) {
-    if (start == null || place.shard() != start.shard()) {
-      cited.merge(place.shard(), place, LogDependency::orLater);
-      everCited.merge(place.shard(), place, LogDependency::orLater);
+  void dependOn(LogDependency position) {
+    if (position.shard() != start.shard()) {
+      nextDependencies.merge(position.shard(), position, LogDependency::orLater);
+      allDependencies.merge(position.shard(), position, LogDependency::orLater);
     }
   }
 
-  boolean isCitable() {
-    return start != null;
-  }
-
-  LogDependency origin() {
+  LogDependency recoveryPoint() {
     return start.origin();
   }
 
-  boolean citesMoreThan(LogExtent end) {
-    return everCited.containsKey(end.shard()) && end.lacks(everCited.get(end.shard()));
+  /** Where the changes so far commit. Only a message that waits for them may name it. */
+  LogDependency position() {
+    return start.after(hasUnsentChanges() ? nextWrite() : writesSent);
   }
 
-  /** Sends a message that is durable now. If another shard may act on it, it says where. */
-  @SuppressWarnings("unchecked") // Each wrapper is of the same interface as what it wraps.
-  <M> void sendCitably(Ref<M> to, M message, Context context) {
-    Object citable =
-        switch (message) {
-          case Object _ when start == null -> message;
-          case Shard.Voted it -> new Shard.VotedWithPosition(it, start.after(writesDone));
-          case PeerShard.VoteReport it ->
-              new PeerShard.VoteReportWithPosition(it, start.after(writesDone));
-          case SplitTransfer.SplitChunk it when it.last() ->
-              new SplitTransfer.WithDependencies(
-                  it,
-                  Stream.concat(Stream.of(start.after(writesDone)), everCited.values().stream())
-                      .toList());
-          case SplitTransfer.ChunkAck it ->
-              new SplitTransfer.WithDependencies(it, List.of(start.after(writesDone)));
-          default -> message;
-        };
-    context.send(to, (M) citable);
+  LogDependency committedPosition() {
+    return start.after(writesDone);
+  }
+
+  List<LogDependency> positionAndDependencies() {
+    return Stream.concat(Stream.of(position()), allDependencies.values().stream()).toList();
+  }
+
+  boolean dependsOnMoreThan(LogExtent end) {
+    return allDependencies.containsKey(end.shard()) && end.lacks(allDependencies.get(end.shard()));
   }
 
   /** The changes that the table has yet to acknowledge, in order. */
@@ -269,12 +254,16 @@ final class WritePipeline {
   void flush(Context context) {
     Ref<Table.Request> table = context.self(Table.REPLICA);
     if (hasUnsentChanges()) {
-      if (!cited.isEmpty()) {
-        context.send(table, new Table.DependOn(reign, List.copyOf(cited.values())));
-        cited.clear();
-      }
+
       // A committed write proves the reign just as well as a confirmation.
-      context.send(table, new Table.Write(reign, ++writesSent, List.copyOf(open.changes.values())));
+      context.send(
+          table,
+          new Table.Write(
+              reign,
+              ++writesSent,
+              List.copyOf(open.changes.values()),
+              List.copyOf(nextDependencies.values())));
+      nextDependencies.clear();
       open.write = writesSent;
     } else if (open.needsProof) {
       context.send(table, new Table.ConfirmLeadership(reign, ++confirmsSent));
@@ -311,7 +300,7 @@ final class WritePipeline {
   private void release(Context context) {
     while (!sent.isEmpty() && isDone(sent.getFirst())) {
       Round round = sent.removeFirst();
-      round.letters.forEach(letter -> send(letter, context));
+      round.letters.forEach(letter -> letter.send(context));
       letters -= round.letters.size();
       bytes -= round.bytes;
     }
@@ -322,10 +311,6 @@ final class WritePipeline {
       answer.letter().send(context);
       bytes -= answer.bytes();
     }
-  }
-
-  private <M> void send(Letter<M> letter, Context context) {
-    sendCitably(letter.to(), letter.message(), context);
   }
 
   private boolean isDone(Round round) {

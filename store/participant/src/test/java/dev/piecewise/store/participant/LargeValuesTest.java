@@ -110,7 +110,8 @@ class LargeValuesTest {
           new Shard.Prepare(
               attemptId, new TransactionAge(0, 0), slots, subtransaction, SimulatedStore.SELF));
       store.simulation.after(
-          1_000, () -> coordinator.send(Shard.at(0, 0), new Shard.Decide(attemptId, false)));
+          1_000,
+          () -> coordinator.send(Shard.at(0, 0), new Shard.Decide(attemptId, false, List.of())));
     }
     store.simulation.runFor(Duration.ofMillis(100));
     assertThat(table.bytesRead).isLessThan(30 * MEBIBYTE);

@@ -51,7 +51,7 @@ class LateVoteTest {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1, 2), List.of(1, 2, 0)));
     simulation.add(
         (message, _) -> {
-          if (message instanceof Shard.VotedWithPosition(_, var place)) {
+          if (message instanceof Shard.Voted(_, _, _, var place)) {
             places.put(place.shard(), place);
           }
         },
@@ -61,9 +61,7 @@ class LateVoteTest {
         (message, _) -> canvasses.add((Log.RollbackCheck) message),
         Log.REPLICA.at(1, "1"),
         List.of(Log.REPLICA));
-    for (int node = 0; node < 3; node++) {
-      simulation.addNotary(node);
-    }
+
     for (int shard = 0; shard < 3; shard++) {
       for (int node = 0; node < 3; node++) {
         Ref<?> address = Shard.at(node, shard);
@@ -73,7 +71,7 @@ class LateVoteTest {
         if (node == shard) {
           leaders.add(replica);
           tables.add(new SteadyTable(Map.of()));
-          tables.getLast().origin = origin(shard, 1);
+
           simulation.add(tables.getLast(), address.as(Table.REPLICA), List.of(Table.REPLICA));
         } else {
           replica.receive(new Table.BecameFollower(shard), simulation.contextOf(address));
@@ -112,8 +110,10 @@ class LateVoteTest {
     voteAndGoBack();
     canvass();
     prepare(LATE, 1);
-    var yes = new PeerShard.VoteReport(LATE, PARTS.getFirst().slot(), PeerShard.VoteKind.YES);
-    send(PeerShard.at(1, 1), new PeerShard.VoteReportWithPosition(yes, places.get(0)));
+    var yes =
+        new PeerShard.VoteReport(
+            LATE, PARTS.getFirst().slot(), PeerShard.VoteKind.YES, places.get(0));
+    send(PeerShard.at(1, 1), yes);
 
     assertBalanceSettlesAt(1);
   }
@@ -170,8 +170,7 @@ class LateVoteTest {
     canvass();
     LogDependency lost = places.get(0);
     prepare(LATE, 0, 1);
-    var abort = new Shard.Decide(LATE, false);
-    send(Shard.at(0, 0), new Shard.DecideWithDependencies(abort, List.of(lost, places.get(1))));
+    send(Shard.at(0, 0), new Shard.Decide(LATE, false, List.of(lost, places.get(1))));
 
     assertBalanceSettlesAt(2);
     assertThat(simulation.marked("resolved to commit")).isEqualTo(2);
@@ -205,7 +204,7 @@ class LateVoteTest {
       var request =
           new RecoveryPointCheck.Request(
               new RecoveryPointCheck.RequestId(0, 0, number), first, RecoveryPointCheck.at(1, 1));
-      simulation.contextOf(Shard.at(1, 1)).send(RecoveryPointCheck.NOTARY.at(1), request);
+      simulation.contextOf(Shard.at(1, 1)).send(RecoveryPointCheck.FETCHER.at(1), request);
     }
     simulation.runFor(Duration.ofSeconds(1));
 
@@ -248,16 +247,22 @@ class LateVoteTest {
 
   @Test
   void aChildTakesNoSlotsThatItsParentHasGotBack() {
-    var deed = new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(new SlotRange(4_096, 8_191)));
-    var last =
-        new SplitTransfer.SplitChunk(
-            new SplitTransfer.ChunkId(1, 1, 0, 1), List.of(deed), true, SplitTransfer.at(0, 0));
     voteAndGoBack();
-    send(SplitTransfer.at(2, 2), new SplitTransfer.WithDependencies(last, List.of(places.get(0))));
+    send(SplitTransfer.at(2, 2), lastChunk(places.get(0)));
     assertThat(leaders.get(2).awaitsSlots()).isTrue();
 
-    send(SplitTransfer.at(2, 2), new SplitTransfer.WithDependencies(last, List.of(origin(0, 2))));
+    send(SplitTransfer.at(2, 2), lastChunk(origin(0, 2)));
     assertThat(leaders.get(2).servedSlots()).isPresent();
+  }
+
+  private static SplitTransfer.SplitChunk lastChunk(LogDependency position) {
+    var deed = new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(new SlotRange(4_096, 8_191)));
+    return new SplitTransfer.SplitChunk(
+        new SplitTransfer.ChunkId(1, 1, 0, 1),
+        List.of(deed),
+        true,
+        SplitTransfer.at(0, 0),
+        List.of(position));
   }
 
   private void voteAndGoBack() {
@@ -266,7 +271,7 @@ class LateVoteTest {
     prepare(LATE, 0);
     table.rows.clear();
     table.rows.putAll(snapshot);
-    table.origin = origin(0, 2);
+    table.recoveryPoint = 2;
     beginNextReign(0);
   }
 
@@ -295,9 +300,7 @@ class LateVoteTest {
   private void decide(AttemptId attemptId, int... shards) {
     var cited = List.of(places.get(0), places.get(1));
     for (int shard : shards) {
-      send(
-          Shard.at(shard, shard),
-          new Shard.DecideWithDependencies(new Shard.Decide(attemptId, true), cited));
+      send(Shard.at(shard, shard), new Shard.Decide(attemptId, true, cited));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
@@ -52,6 +53,7 @@ final class SimulatedStore implements Machine<Object> {
   private Ref<Resharding.Order> splitter;
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<AttemptId, Try> tries = new LinkedHashMap<>();
+  private final Map<AttemptId, List<LogDependency>> positions = new HashMap<>();
   private final Map<AttemptId, Consumer<Vote>> dated = new HashMap<>();
   private long attempts;
   private long lagMillis;
@@ -204,10 +206,10 @@ final class SimulatedStore implements Machine<Object> {
   @Override
   public void receive(Object reply, Context context) {
     switch (reply) {
-      case Shard.VotedWithPosition it -> receive(it.voted(), context);
       case Shard.Voted voted when dated.containsKey(voted.attempt()) ->
           dated.remove(voted.attempt()).accept(voted.vote());
-      case Shard.Voted(AttemptId attemptId, int slot, Vote vote) -> heard(attemptId, slot, vote);
+      case Shard.Voted(AttemptId attemptId, int slot, Vote vote, LogDependency position) ->
+          heard(attemptId, slot, vote, position);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
       case Shard.ClockHint(long millis) ->
           lagMillis = Math.max(lagMillis, millis - context.clockMillis());
@@ -219,20 +221,23 @@ final class SimulatedStore implements Machine<Object> {
     }
   }
 
-  private void heard(AttemptId attemptId, int slot, Vote vote) {
+  private void heard(AttemptId attemptId, int slot, Vote vote, LogDependency position) {
     Try current = tries.get(attemptId);
     if (current == null) {
       return;
     }
     current.votes().put(slot, vote);
+    positions.computeIfAbsent(attemptId, _ -> new ArrayList<>()).add(position);
     if (vote instanceof Vote.No || current.votes().size() == current.parts().size()) {
       tries.remove(attemptId);
+      List<LogDependency> dependencies = positions.remove(attemptId);
       if (current.parts().size() > 1) {
         boolean commit = current.votes().values().stream().allMatch(Vote.Yes.class::isInstance);
         current
             .parts()
             .forEach(
-                subtransaction -> send(subtransaction.slot(), new Shard.Decide(attemptId, commit)));
+                subtransaction ->
+                    send(subtransaction.slot(), new Shard.Decide(attemptId, commit, dependencies)));
       }
       if (vote == Vote.Refused.CONFLICT) {
         retries++;

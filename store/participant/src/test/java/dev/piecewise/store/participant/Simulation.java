@@ -70,13 +70,17 @@ final class Simulation {
     var host = new Host(machine, address);
     faces.forEach(face -> hosts.put(address.as(face), host));
     after(0, () -> machine.start(host));
+    if (machine instanceof Participant
+        && !hosts.containsKey(RecoveryPointCheck.FETCHER.at(address.node()))) {
+      addFetcher(address.node());
+    }
   }
 
   @SuppressWarnings("unchecked") // It is sent only its own messages.
-  void addNotary(int node) {
+  private void addFetcher(int node) {
     add(
         (Machine<Object>) (Machine<?>) new RecoveryPointFetcher(),
-        RecoveryPointCheck.NOTARY.at(node),
+        RecoveryPointCheck.FETCHER.at(node),
         RecoveryPointFetcher.INTERFACES);
   }
 

@@ -4,7 +4,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -40,8 +42,8 @@ final class SteadyTable implements Machine<Object> {
   /** What it tells later reigns of a forced restart. */
   long forcedAt;
 
-  /** If set, other shards may cite it, as a log of this origin. */
-  LogDependency origin;
+  /** Names its log's recovery point. */
+  long recoveryPoint = 1;
 
   /** While set, it commits nothing. */
   boolean stalled;
@@ -66,11 +68,7 @@ final class SteadyTable implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-    reply(new Table.BecameLeader(1), context);
-    if (rows.containsKey(Table.TORN)) {
-      reply(new Table.Torn(1), context);
-    }
-    tellOrigin(context);
+    lead(context);
   }
 
   /** As if another replica had been elected. The writes that are not committed are lost. */
@@ -78,21 +76,18 @@ final class SteadyTable implements Machine<Object> {
     uncommitted.forEach(write -> context.cancel(write.number()));
     uncommitted.clear();
     ripe.clear();
-    reply(new Table.BecameLeader(++reign), context);
-    if (rows.containsKey(Table.TORN)) {
-      reply(new Table.Torn(reign), context);
-    }
-    if (forcedAt != 0) {
-      reply(
-          new Table.LeadershipStart(new LogDependency(0, 1, 1, 1, 1), List.of(), forcedAt),
-          context);
-    }
-    tellOrigin(context);
+    reign++;
+    lead(context);
   }
 
-  private void tellOrigin(Context context) {
-    if (origin != null) {
-      reply(new Table.LeadershipStart(origin.at(reign, writes), List.of(), 0), context);
+  private void lead(Context context) {
+    var position =
+        new LogDependency(
+            ReplicaGroup.idOf(context.self().name()), 1, recoveryPoint, reign, writes);
+    reply(
+        new Table.BecameLeader(reign, new LeadershipStart(position, List.of(), forcedAt)), context);
+    if (rows.containsKey(Table.TORN)) {
+      reply(new Table.Torn(reign), context);
     }
   }
 
@@ -100,7 +95,7 @@ final class SteadyTable implements Machine<Object> {
   public void receive(Object request, Context context) {
     switch (request) {
       case Table.Request stale when stale.reign() != reign -> {}
-      case Table.DependOn _ -> {}
+
       case Table.KeepLeadership(_, boolean keep) -> leadKept.add(keep);
       case Table.Write _ when stalled -> {}
       case Table.Write write -> {

@@ -19,7 +19,7 @@ public final class DirectoryRows {
   static final Bytes ROLLED_BACK = Bytes.of("old replicas");
 
   /** A node's {@link MarkHistory}, and in the directory's table the {@link LoggedMarks}. */
-  static final Bytes MARKS = Bytes.of("disk marks");
+  public static final Bytes MARKS = Bytes.of("disk marks");
 
   static final Bytes UNWITNESSED = Bytes.of("unwitnessed");
 

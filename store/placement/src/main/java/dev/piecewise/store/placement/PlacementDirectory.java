@@ -94,7 +94,7 @@ public final class PlacementDirectory implements Machine<Object> {
 
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
-      case Table.BecameLeader(long number) -> {
+      case Table.BecameLeader(long number, _) -> {
         endReign(context);
         context.send(
             context.self(Table.REPLICA),
@@ -110,7 +110,7 @@ public final class PlacementDirectory implements Machine<Object> {
       case Table.LeadershipConfirmed leadershipConfirmed ->
           directoryLeader.confirmed(leadershipConfirmed.number(), context);
       case Table.MembersChanged changed -> directoryLeader.moved(changed.epoch(), context);
-      case Table.Torn _, Table.LeadershipStart _ -> {}
+      case Table.Torn _ -> {}
       case Table.BecameFollower _ -> endReign(context);
       case Table.Closing() -> {
         context.send(context.self(Table.REPLICA), new Table.Closed());

@@ -26,6 +26,8 @@ import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
+import dev.piecewise.store.participant.checks.ParticipantPieces;
 import dev.piecewise.store.participant.checks.ShardStates;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
@@ -34,11 +36,11 @@ import dev.piecewise.store.placement.checks.PlacementScenario;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.checks.RaftInvariants;
+import dev.piecewise.store.replication.checks.RaftPieces;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +73,7 @@ final class ReshardingChecks {
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
+        positions().search(Search.deep(STORM, 12, 20_000)),
         progress("store.tidy-resharding").search(Search.deep(STORM, 12, 4_000)),
         withInvariants(progress("whole.resharding-progress"))
             .reachesMark("shard split", "shard moved")
@@ -106,6 +109,12 @@ final class ReshardingChecks {
                     && view.only(AnyOperator.class).outcomes().size() >= 3
                     && view.only(SerializabilityMonitor.class).mostFound() >= 4)
         .reachesMark("shard split", "shard moved", "directory moved", "replica erased");
+  }
+
+  private static Check positions() {
+    Piece store =
+        store(SITES, PlacementScenario.CALM).watchedBy("log positions", LogPositionMonitor::new);
+    return LogPositionMonitor.addTo(check("store.log-positions", store.and(clients())));
   }
 
   private static Check progress(String name) {
@@ -153,17 +162,7 @@ final class ReshardingChecks {
     return StorePieces.anyClients(StoreScenario.COORDINATORS, DigitWorkload.commands(), 2, true);
   }
 
-  /** With these replicas for its logs, and with no search yet. */
-  static Check onLogs(String name, Piece replicas, UnaryOperator<Piece> watch) {
-    return check(name, watch.apply(store(SITES, PlacementScenario.CALM, replicas)).and(clients()));
-  }
-
   static Piece store(PlacementScenario placementScenario, PlacementSettings.Patience patience) {
-    return store(placementScenario, patience, UnmonitoredShards.logs(Replica::new));
-  }
-
-  private static Piece store(
-      PlacementScenario placementScenario, PlacementSettings.Patience patience, Piece replicas) {
     Piece coordinators =
         CoordinatorPieces.real(
             StoreScenario.COORDINATORS,
@@ -175,8 +174,7 @@ final class ReshardingChecks {
             .and(PlacementScenario.nobodyWatching())
             .and(placementScenario.witness())
             .and(ShardPieces.promising(participants(placementScenario), Map.of()))
-            .and(tables())
-            .and(logs(placementScenario, replicas))
+            .and(belowParticipants(placementScenario))
             .and(
                 StorePieces.promising(coordinators, false)
                     .watchedBy("the service's promises", SerializabilityMonitor::new));
@@ -186,6 +184,17 @@ final class ReshardingChecks {
 
   private static List<Ref<ShardMap>> readersOn(int node) {
     return StoreScenario.NODES.contains(node) ? List.of(Store.MAP_READER.at(node)) : List.of();
+  }
+
+  /** The machines that hosts create, with no monitor, and the fetcher of each node. */
+  static Piece replicas(PlacementScenario placementScenario) {
+    return participants(placementScenario).and(belowParticipants(placementScenario));
+  }
+
+  private static Piece belowParticipants(PlacementScenario placementScenario) {
+    return ParticipantPieces.fetchers(placementScenario.nodes(), RecoveryPointFetcher.NAME)
+        .and(tables())
+        .and(logs(placementScenario));
   }
 
   private static Piece participants(PlacementScenario placementScenario) {
@@ -202,8 +211,8 @@ final class ReshardingChecks {
     return RealTablePieces.replicas("", List.of(), RealTablePieces.tiny(3));
   }
 
-  private static Piece logs(PlacementScenario placementScenario, Piece replicas) {
-    Piece piece = replicas;
+  private static Piece logs(PlacementScenario placementScenario) {
+    Piece piece = RaftPieces.unstarted(RaftPieces.TINY);
     for (ReplicaGroup replicaGroup : placementScenario.founding().groups()) {
       for (int node : replicaGroup.members()) {
         piece =

@@ -7,6 +7,7 @@ import static dev.piecewise.store.proof.StoreScenario.NODES;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
@@ -51,10 +52,12 @@ public final class StorePlan implements Suite {
   @Override
   public List<Check> checks() {
     return Stream.of(
-            List.of(IntegrationChecks.onLogModels(), IdleCoordinatorCheck.check()),
+            List.of(
+                IntegrationChecks.onLogModels(), IdleCoordinatorCheck.check(), AdviceCheck.check()),
             FaultFreeChecks.checks(),
             IntegrationChecks.controls(),
             ReshardingChecks.checks(),
+            RollbackChecks.all(),
             List.of(OldMajorityCheck.check()),
             FormerReplicaChecks.all())
         .flatMap(List::stream)
@@ -69,7 +72,7 @@ public final class StorePlan implements Suite {
                 "commands and transactions are atomic, strictly serializable and durable, and an id"
                     + " takes effect at most once")
             .about(
-                RaftPieces.real(SHARD, NODES),
+                RaftPieces.replicas(SHARD, NODES, List.of(), RaftPieces.TINY),
                 RealTablePieces.replicas(SHARD, NODES, RealTablePieces.tiny(1)),
                 ParticipantPieces.real(MAP, 0, ParticipantPieces.TIGHT),
                 CoordinatorPieces.real(COORDINATORS, MAP, CoordinatorPieces.PATIENT),
@@ -83,7 +86,8 @@ public final class StorePlan implements Suite {
   /**
    * The components' checks that can be added up. Progress does not compose, and a check that spares
    * its piece some kind of crash cannot vouch for it to one that does not. The checks of duplicate
-   * ids wrap each replica in another machine, which the plan is not about. All those still run.
+   * ids wrap each replica in another machine, which the plan is not about, and one check of splits
+   * refines the shard model without a real fetcher. All those still run.
    */
   private static List<Check> evidence() {
     Stream<Check> components =
@@ -100,6 +104,7 @@ public final class StorePlan implements Suite {
         .filter(check -> check.kind() != Check.Kind.PROGRESS)
         .filter(check -> check.faults().crashes().equals(StoreScenario.FAULTS.crashes()))
         .filter(check -> !check.name().startsWith("replication.safety.duplicate-id"))
+        .filter(check -> !check.name().equals("participant.split.crashing"))
         .toList();
   }
 
@@ -108,6 +113,14 @@ public final class StorePlan implements Suite {
     return plan.assuming(
             LogPieces.anyClient(SHARD, NODES, new AnyLogClient.Demand(0, 0, 0)),
             "asks whatever a table could; the log's model holds real tables to the same rules")
+        .assuming(
+            LogPieces.owners(List.of(Log.REPLICA.at(0, SHARD)), false),
+            "lets every election go on, as placement does while one disk at most is damaged;"
+                + " store.rollback runs the real one")
+        .assuming(
+            ParticipantPieces.instantFetchers(NODES, SHARD),
+            "knows the recovery points in a few exhaustive searches, where none changes; all others"
+                + " run the real one")
         .assuming(
             TablePieces.anyClient(
                 SHARD, NODES, new AnyTableClient.Demand(List.of(), 0, 0, 0, 0, false)),

@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.ShardPieces;
@@ -107,6 +108,8 @@ enum StoreScenario {
             SplitTransfer.PEER,
             ClockPoll.REPLICA,
             FollowerRelay.REPLICA,
+            RecoveryPointCheck.SHARD,
+            RecoveryPointCheck.FETCHER,
             Store.MAP_READER);
   }
 

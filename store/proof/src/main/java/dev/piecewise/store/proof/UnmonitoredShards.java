@@ -2,27 +2,17 @@ package dev.piecewise.store.proof;
 
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.contracts.shard.PeerShard;
-import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
-import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.participant.ClockPoll;
-import dev.piecewise.store.participant.FollowerRelay;
-import dev.piecewise.store.participant.Participant;
-import dev.piecewise.store.participant.SplitTransfer;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
 import dev.piecewise.store.participant.checks.ParticipantPieces;
-import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.replication.checks.RaftPieces;
 import dev.piecewise.store.table.TableSettings;
 import dev.piecewise.store.table.checks.RealTablePieces;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * The shards of a large cluster that have no monitors of their own, as one piece for each layer. To
@@ -32,7 +22,7 @@ final class UnmonitoredShards {
   private UnmonitoredShards() {}
 
   static Piece of(ShardMap map, List<ShardMap.Owner> shards, TableSettings settings) {
-    Piece logs = logs(Replica::withoutOwner);
+    Piece logs = RaftPieces.unstarted(RaftPieces.TINY);
     Piece tables = RealTablePieces.replicas("", List.of(), settings);
     Piece participants = participants(map);
     for (ShardMap.Owner shard : shards) {
@@ -44,29 +34,15 @@ final class UnmonitoredShards {
         participants = participants.start(Shard.at(node, shard.shard()));
       }
     }
+    List<Integer> nodes = shards.stream().flatMap(it -> it.nodes().stream()).distinct().toList();
     return participants
-        .and(RealTablePieces.stacked(tables, logs.hide(Raft.PEER)))
-        .hide(Table.REPLICA, Table.CLIENT);
-  }
-
-  /** The replicas of any log. None is started. */
-  static Piece logs(Function<ReplicationSettings, Replica> replica) {
-    return Piece.real("replication")
-        .bind(_ -> replica.apply(RaftPieces.TINY), Log.REPLICA, Raft.PEER);
+        .and(ParticipantPieces.fetchers(nodes, RecoveryPointFetcher.NAME))
+        .and(RealTablePieces.stacked(tables, RaftPieces.owned(logs)))
+        .hide(Table.REPLICA, Table.CLIENT, Reconciliation.SHARD);
   }
 
   /** The participants of any shard. None is started. */
   static Piece participants(ShardMap map) {
-    return Piece.real("participant")
-        .bind(
-            self -> new Participant(map, ReplicaGroup.idOf(self.name()), ParticipantPieces.TIGHT),
-            Shard.REPLICA,
-            PeerShard.SHARD,
-            Resharding.SHARD,
-            SplitTransfer.PEER,
-            ClockPoll.REPLICA,
-            FollowerRelay.REPLICA,
-            RecoveryPointCheck.SHARD,
-            Table.CLIENT);
+    return ParticipantPieces.unstarted(map, ParticipantPieces.TIGHT, RecoveryPointFetcher.NAME);
   }
 }

@@ -193,9 +193,9 @@ final class Election {
 
   /** An objection stands until there is a leader, since the objector may fail meanwhile. */
   void onCanvassed(Log.RollbackCheckResult outcome, Context context) {
-    if (self.isResuming()
-        && !outcome.missesWrites()
-        && self.citableEnd().equals(Optional.of(outcome.end()))) {
+    if (outcome.missesWrites()) {
+      context.mark("another shard depends on what the log lacks");
+    } else if (self.isResuming() && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
       // The cited shards' disks may have gone back since it last asked.
       log.citations().doubt();

@@ -4,13 +4,12 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.replication.RaftEntry.Command;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** What the client has been told, and what it holds. It turns indexes into positions and reigns. */
 final class LogApplier {
@@ -136,14 +135,12 @@ final class LogApplier {
   }
 
   /** Begins a reign, once the client has applied all that earlier leaders left. */
-  void lead(OptionalInt shard, Context context) {
+  void lead(int group, Context context) {
     if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
       reigning = true;
-      tell(new Log.BecameLeader(++reigns), context);
-      if (shard.isPresent()) {
-        LogDependency place = log.end(shard.getAsInt()).orElseThrow();
-        tell(new Log.LeadershipStart(place, log.cited(), log.history().forcedAt()), context);
-      }
+      var start =
+          new LeadershipStart(log.end(group).orElseThrow(), log.cited(), log.history().forcedAt());
+      tell(new Log.BecameLeader(++reigns, start), context);
     }
   }
 

@@ -13,7 +13,6 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.replication.ReplicaTimer.Plain;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +23,7 @@ import java.util.stream.Stream;
 public final class Replica implements Machine<Object> {
   private final ReplicationSettings settings;
   private final long place;
-  private final boolean hasOwner;
-  private final OptionalInt shard;
+  private final int group;
   private ReplicaState self;
   private StoredLog log;
   private LogApplier client;
@@ -41,37 +39,14 @@ public final class Replica implements Machine<Object> {
   /** Null unless a forced restart is under way. It then has no role, and hears no peer. */
   private ForcedRestart restart;
 
-  /** A replica whose owner sends {@link Log.ListedInTopology}. */
-  public Replica(ReplicationSettings settings) {
-    this(settings, StoredLog.ANYWHERE);
-  }
-
   /**
-   * The same, at a {@linkplain ReplicaIncarnation#place place} that a copy of its disk would not
-   * have.
+   * @param place one that a copy of its disk would not have: see {@link ReplicaIncarnation#place}
+   * @param group a shard's id, or {@link ReplicaGroup#DIRECTORY}, on whose log no other depends
    */
-  public Replica(ReplicationSettings settings, long place) {
-    this(settings, place, true, OptionalInt.empty());
-  }
-
-  /**
-   * The same, for a log that others may {@linkplain Log.LeadershipStart cite} as that of this
-   * shard. A negative number is no shard's.
-   */
-  public Replica(ReplicationSettings settings, long place, int shard) {
-    this(settings, place, true, shard < 0 ? OptionalInt.empty() : OptionalInt.of(shard));
-  }
-
-  private Replica(ReplicationSettings settings, long place, boolean hasOwner, OptionalInt shard) {
-    this.shard = shard;
+  Replica(ReplicationSettings settings, long place, int group) {
     this.settings = settings;
     this.place = place;
-    this.hasOwner = hasOwner;
-  }
-
-  /** A replica with no owner. Every damaged disk then counts, even that of a former member. */
-  public static Replica withoutOwner(ReplicationSettings settings) {
-    return new Replica(settings, StoredLog.ANYWHERE, false, OptionalInt.empty());
+    this.group = group;
   }
 
   /** Until it has, it knows nothing, and the other accessors must not be called. */
@@ -110,7 +85,7 @@ public final class Replica implements Machine<Object> {
 
   private List<Integer> uncorroborated() {
     if (election.mayMissWrites()) {
-      return List.of(shard.orElseThrow());
+      return List.of(group);
     }
     return leader != null || follower != null || self.isCorroborated()
         ? List.of()
@@ -146,10 +121,7 @@ public final class Replica implements Machine<Object> {
   @Override
   public void start(Context context) {
     log = new StoredLog(place, context.disk());
-    self = new ReplicaState(log, shard, context);
-    if (!hasOwner) {
-      self.becomeListed(new Log.ListedInTopology(0, List.of()));
-    }
+    self = new ReplicaState(log, group, context);
     client = new LogApplier(settings, log);
     election = new Election(settings.timing(), self, log);
     restart = ForcedRestart.resume(self, log, client, context.disk());
@@ -241,7 +213,9 @@ public final class Replica implements Machine<Object> {
       }
       case Log.ListedInTopology listing -> {
         self.becomeListed(listing);
-        onStandingChanged(context);
+        if (self.isListed()) {
+          onStandingChanged(context);
+        }
       }
       case Log.DiskRolledBack() -> {
         if (self.witness().isSuspect()) {
@@ -341,7 +315,7 @@ public final class Replica implements Machine<Object> {
         }
       }
       case Raft.EvictDiverged(long term, long incarnation) -> {
-        if (hasOwner && term == self.term() && incarnation == self.incarnation()) {
+        if (term == self.term() && incarnation == self.incarnation()) {
           context.send(context.self(Log.OWNER), new Log.HistoryDiverged());
         }
       }
@@ -438,7 +412,7 @@ public final class Replica implements Machine<Object> {
       context.mark("elected");
       leader = new Leader(settings, self, log, client);
       leader.begin(voters, context);
-      if (hasOwner && log.history().origins().size() > 1) {
+      if (log.history().origins().size() > 1) {
         context.send(context.self(Log.OWNER), new Log.RecoveredFromDisks(log.history().origins()));
       }
     }
@@ -502,7 +476,7 @@ public final class Replica implements Machine<Object> {
       handOverTo(leader.heir(), context);
     }
     if (leader != null && leader.isEstablished()) {
-      client.lead(shard, context);
+      client.lead(group, context);
     }
     if (leader != null || follower != null) {
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);

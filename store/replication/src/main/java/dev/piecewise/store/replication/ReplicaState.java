@@ -7,9 +7,9 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Function;
 
 /**
@@ -31,8 +31,7 @@ final class ReplicaState {
 
   private final StoredLog log;
 
-  /** The shard as which other logs cite this one, if they do. */
-  private final OptionalInt shard;
+  private final int group;
 
   private final int node;
   private final long incarnation;
@@ -50,8 +49,8 @@ final class ReplicaState {
   /** Whether it has had a quorum only with suspects, since it last had a leader. */
   private boolean resuming;
 
-  ReplicaState(StoredLog log, OptionalInt shard, Context context) {
-    this.shard = shard;
+  ReplicaState(StoredLog log, int group, Context context) {
+    this.group = group;
     this.log = log;
     node = context.self().node();
     incarnation = context.incarnation();
@@ -133,7 +132,12 @@ final class ReplicaState {
 
   /** The last place of its log, if other logs may cite it. */
   Optional<LogDependency> citableEnd() {
-    return shard.isPresent() ? log.end(shard.getAsInt()) : Optional.empty();
+    return isShard() ? log.end(group) : Optional.empty();
+  }
+
+  /** Other logs depend on a shard's, but not on the directory's. */
+  private boolean isShard() {
+    return group != ReplicaGroup.DIRECTORY;
   }
 
   boolean isResuming() {
@@ -153,7 +157,7 @@ final class ReplicaState {
    * again, since only an election compares its log with those of the other shards.
    */
   boolean needsElectionToCountSuspects() {
-    return shard.isPresent() && isTrusted() && !forced;
+    return isShard() && isTrusted() && !forced;
   }
 
   /** The nodes that the topology says the log may count on. */

@@ -1,11 +1,15 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /** What a node needs in order to run a {@link Replica}, and to look at its disk. */
 public final class Replication {
@@ -22,6 +26,21 @@ public final class Replication {
   public static final String REPLAY_MEMORY = "replay";
 
   private Replication() {}
+
+  /**
+   * The replica of whichever group it is named for.
+   *
+   * @param settings those of a group
+   * @param place asked at each start: see {@link ReplicaIncarnation#place}
+   */
+  public static Blueprint blueprint(IntFunction<ReplicationSettings> settings, LongSupplier place) {
+    return new Blueprint(
+        INTERFACES,
+        self -> {
+          int group = ReplicaGroup.idOf(self.name());
+          return new Replica(settings.apply(group), place.getAsLong(), group);
+        });
+  }
 
   /**
    * The disk of each founder of a new log, the same on all of them. Writing it is an explicit step,

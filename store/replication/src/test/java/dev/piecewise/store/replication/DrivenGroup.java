@@ -225,8 +225,10 @@ final class DrivenGroup {
     public <M> void send(Ref<M> to, M message) {
       Node receiver = nodes.get(to.node());
       switch (message) {
-        case Log.BecameLeader becameLeader -> reign = becameLeader.reign();
-        case Log.LeadershipStart leadershipStart -> begun = leadershipStart.place();
+        case Log.BecameLeader becameLeader -> {
+          reign = becameLeader.reign();
+          begun = becameLeader.start().position();
+        }
         case Log.DependenciesUnverified(var places) -> {
           awaited = places;
           askings++;

@@ -47,16 +47,14 @@ class ForeignLogTest {
   }
 
   private Result searchWithFirstDisk(String command) {
-    Piece replicas =
-        Piece.real("replication")
-            .bind(_ -> Replica.withoutOwner(RaftPieces.TINY), Log.REPLICA, Raft.PEER);
+    Piece replicas = RaftPieces.unstarted(RaftPieces.TINY);
     for (int node : MEMBERS) {
-      replicas = replicas.startOn(Log.REPLICA.at(node, ""), diskWith(node == 0 ? command : OURS));
+      replicas = replicas.startOn(Log.REPLICA.at(node, "0"), diskWith(node == 0 ? command : OURS));
     }
     return Check.named("replication.foreign-log")
         .of(
-            LogPieces.promising(replicas.hide(Raft.PEER))
-                .and(LogPieces.anyClient("", MEMBERS, DEMAND)))
+            LogPieces.promising(RaftPieces.ownedForAnyClient(replicas))
+                .and(LogPieces.anyClient("0", MEMBERS, DEMAND)))
         .faults(Faults.lossy())
         .reaches(
             "every replica has applied the command",

@@ -8,6 +8,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -327,7 +328,8 @@ class GuestElectionTest {
       timers.clear();
       syncs = true;
       incarnation++;
-      replica = new Replica(ReplicationSettings.standard());
+      replica =
+          new Replica(ReplicationSettings.standard(), StoredLog.ANYWHERE, ReplicaGroup.DIRECTORY);
       replica.start(this);
       replica.receive(new Log.Open(0, Log.NO_STAMP), this);
     }

@@ -200,19 +200,17 @@ class RestoredDisksTest {
   @ValueSource(ints = {0, 1, 3})
   void noScheduleLetsTheAbandonedLogLead(int restartsOnTuesday, @TempDir Path traces) {
     Backup tuesday = goBackToMonday(restartsOnTuesday).getFirst();
-    Piece replicas =
-        Piece.real("replication")
-            .bind(_ -> Replica.withoutOwner(RaftPieces.TINY), Log.REPLICA, Raft.PEER);
+    Piece replicas = RaftPieces.unstarted(RaftPieces.TINY);
     for (int id : ALL) {
       Backup disk = id == 0 ? tuesday : group.node(id).backUp();
-      replicas = replicas.startOn(Log.REPLICA.at(id, ""), disk.rows());
+      replicas = replicas.startOn(Log.REPLICA.at(id, "0"), disk.rows());
     }
     List<RecoveryPoint> wednesday = group.node(1).status().history().origins();
     Result result =
         Check.named("replication.abandoned-log")
             .of(
-                LogPieces.promising(replicas.hide(Raft.PEER))
-                    .and(LogPieces.anyClient("", ALL, new Demand(1, 0, 0))))
+                LogPieces.promising(RaftPieces.ownedForAnyClient(replicas))
+                    .and(LogPieces.anyClient("0", ALL, new Demand(1, 0, 0))))
             .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
             .invariant(
                 "only Wednesday's history is elected",

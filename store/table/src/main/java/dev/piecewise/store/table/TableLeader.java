@@ -3,8 +3,8 @@ package dev.piecewise.store.table;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,17 +27,14 @@ final class TableLeader {
   private long written;
   private Table.ChangeMembers wanted;
 
-  /** What the next write cites. */
-  private List<LogDependency> cited = List.of();
-
   /** No longer than the client's window of unanswered queries, and empty once proven. */
   private final List<Table.Query> waiting = new ArrayList<>();
 
-  TableLeader(long number, Context context) {
+  TableLeader(long number, LeadershipStart start, Context context) {
     this.number = number;
     // Incarnations are random. The factors keep reigns apart where they are small numbers too.
     stamp = (context.incarnation() * 101 + context.self().node()) * 101 + number;
-    reply(new Table.BecameLeader(number), context);
+    reply(new Table.BecameLeader(number, start), context);
     if (context.disk().get(Table.TORN) != null) {
       reply(new Table.Torn(number), context);
     }
@@ -53,11 +50,11 @@ final class TableLeader {
         Require.ofSender(write.number() == ++proposed, "writes are numbered from 1 without gaps");
         ask(
             new Log.Propose(
-                number, TableBatch.packed(write.changes(), stamp, cited, context.disk())),
+                number,
+                TableBatch.packed(write.changes(), stamp, write.dependencies(), context.disk())),
             context);
-        cited = List.of();
       }
-      case Table.DependOn dependOn -> cited = dependOn.cited();
+
       case Table.Query query when proven -> answer(query, table, context);
       case Table.Query query -> waiting.add(query);
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");

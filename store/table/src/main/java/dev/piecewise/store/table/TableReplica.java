@@ -1,5 +1,6 @@
 package dev.piecewise.store.table;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -68,6 +69,10 @@ public final class TableReplica implements Machine<Object> {
     this.checkpointer = new Checkpointer(settings);
   }
 
+  public static Blueprint blueprint(TableSettings settings) {
+    return new Blueprint(INTERFACES, _ -> new TableReplica(settings));
+  }
+
   public Status status() {
     return new Status(
         table.position(),
@@ -132,10 +137,8 @@ public final class TableReplica implements Machine<Object> {
     switch (notice) {
       case Log.Apply(long position, Object command) ->
           apply(position, (TableBatch) command, context);
-      case Log.BecameLeader(long number) -> tableLeader = new TableLeader(number, context);
-      case Log.LeadershipStart(var place, var cited, long forcedAt) ->
-          context.send(
-              context.self(Table.CLIENT), new Table.LeadershipStart(place, cited, forcedAt));
+      case Log.BecameLeader(long number, var start) ->
+          tableLeader = new TableLeader(number, start, context);
       case Log.BecameFollower(int leader) -> {
         tableLeader = null;
         int hint = leader == Log.NOBODY ? Table.NO_LEADER : leader;

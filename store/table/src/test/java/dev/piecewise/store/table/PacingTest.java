@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.table.Table;
@@ -115,7 +116,7 @@ class PacingTest {
   @Test
   void aLeaderTellsItsLogOfEachFullChunk() {
     fillWithChunks(2);
-    source.receive(new Log.BecameLeader(7));
+    source.receive(new Log.BecameLeader(7, new LeadershipStart(LogDependency.startOf(0))));
     assertThat(source.receive(new SnapshotTransfer.ChunkRequest(1, Bytes.EMPTY, 0)))
         .contains(new Log.SnapshotChunkSent(7, 1, Bytes.EMPTY, 2));
   }
@@ -163,9 +164,9 @@ class PacingTest {
     var replica = new DrivenReplica(0, TableSettings.production());
     List<LogDependency> cited =
         IntStream.range(1, 256).mapToObj(shard -> new LogDependency(shard, 1, 1, 1, 1)).toList();
-    replica.receive(new Log.BecameLeader(1));
-    replica.receive(new Table.DependOn(1, cited));
-    var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))));
+    replica.receive(new Log.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))));
+
+    var write = new Table.Write(1, 1, List.of(new Disk.Delete(Bytes.of("a"))), cited);
     var proposed = (Log.Propose) replica.receive(write).getFirst();
     assertThat(((TableBatch) proposed.command()).sizeBytes()).isGreaterThan(255 * 4 * Long.BYTES);
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +29,10 @@ class TornTableTest {
 
     replica.receive(new Log.SkipTo(1_000));
 
-    assertThat(replica.receive(new Log.BecameLeader(1)).contains(new Table.Torn(1)))
+    assertThat(
+            replica
+                .receive(new Log.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))))
+                .contains(new Table.Torn(1)))
         .isEqualTo(!caughtUp);
   }
 }

@@ -62,9 +62,8 @@ public final class Log {
   }
 
   /**
-   * A message about {@link LogDependency citations}. They matter only once the disks of two logs
-   * have gone back to different moments, which is beyond the models' faults, so no model speaks of
-   * them.
+   * A message between a replica and its owner about {@linkplain LogDependency dependencies}. A
+   * client sees them only as a delay of an election.
    */
   public sealed interface DependencyMessage {}
 
@@ -306,19 +305,7 @@ public final class Log {
   public record Apply(long position, Object command) implements Notice {}
 
   /** A reign begins. If it ever commits or confirms anything, all earlier commands were applied. */
-  public record BecameLeader(long reign) implements Notice {}
-
-  /**
-   * Follows a {@link BecameLeader}: the place after which its proposals go, and what the log cites.
-   *
-   * @param forcedAt the index of its last forced restart, or 0 if it remembers none
-   */
-  public record LeadershipStart(LogDependency place, List<LogDependency> cited, long forcedAt)
-      implements Notice, DependencyMessage {
-    public LeadershipStart {
-      cited = List.copyOf(cited);
-    }
-  }
+  public record BecameLeader(long reign, LeadershipStart start) implements Notice {}
 
   /**
    * Ends the reign, if there is one. {@code leader} is a hint: another node, or {@link #NOBODY}.

@@ -1,5 +1,7 @@
 package dev.piecewise.store.contracts.log;
 
+import java.util.List;
+
 /**
  * A committed place in a shard's log, on which a command of another log depends. A log does not go
  * on from disks alone until a member of each shard that it cites has been heard to hold that place.
@@ -12,6 +14,11 @@ package dev.piecewise.store.contracts.log;
  */
 public record LogDependency(
     int shard, long originIndex, long originName, long term, long position) {
+  /** The start of a shard's log, under the recovery point that models begin with. */
+  public static LogDependency startOf(int shard) {
+    return new LogDependency(shard, 0, 0, 0, 0);
+  }
+
   public LogDependency after(long commands) {
     return at(term, position + commands);
   }
@@ -32,7 +39,12 @@ public record LogDependency(
     return origin().equals(other.origin()) && term >= other.term && position >= other.position;
   }
 
-  /** Of two citations of one shard, the one that stands for both. */
+  /** Whether one of these is this position, or a later one in the same shard's log. */
+  public boolean isImpliedBy(List<LogDependency> others) {
+    return others.stream().anyMatch(it -> it.shard == shard && it.orLater(this).equals(it));
+  }
+
+  /** Of two positions in one shard's log, the one that stands for both. */
   public LogDependency orLater(LogDependency other) {
     return other.term > term || (other.term == term && other.position > position) ? other : this;
   }

@@ -47,11 +47,12 @@ public final class PeerShard {
     }
   }
 
-  /** Answers a {@link QueryVote}. */
-  public record VoteReport(AttemptId attempt, int slot, VoteKind stance) implements Message {}
-
-  /** A stance, with a place in its shard's log at which it is committed. */
-  public record VoteReportWithPosition(VoteReport resolved, LogDependency place)
+  /**
+   * Answers a {@link QueryVote}.
+   *
+   * @param position see {@link Shard.Voted#position}
+   */
+  public record VoteReport(AttemptId attempt, int slot, VoteKind stance, LogDependency position)
       implements Message {}
 
   /**

@@ -8,15 +8,15 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
 /**
- * How a shard's leader finds out that a {@link LogDependency} is of the history which the cited
- * shard has now. A message may be held up for any time, and that shard's disks may have gone back
- * since.
+ * How a shard's leader finds out that a {@link LogDependency} is under the recovery point which the
+ * other shard has now. A message may be delayed for any time, and that shard's disks may have gone
+ * back since.
  */
 public final class RecoveryPointCheck {
   public static final Interface<Message> SHARD = Interface.of("vouching", Message.class);
 
   /** One on each node. It puts the questions for that node's leaders. */
-  public static final Interface<ToFetcher> NOTARY = Interface.of("notary", ToFetcher.class);
+  public static final Interface<ToFetcher> FETCHER = Interface.of("notary", ToFetcher.class);
 
   private RecoveryPointCheck() {}
 
@@ -25,10 +25,10 @@ public final class RecoveryPointCheck {
     return SHARD.at(node, Integer.toString(shard));
   }
 
-  /** To a shard, from a notary or from its host. */
+  /** To a shard, from a fetcher or from its node agent. */
   public sealed interface Message {}
 
-  /** From a shard to a notary. */
+  /** From a shard to a fetcher. */
   public sealed interface ToFetcher {}
 
   /** Tells a request from all others of its asker. */
@@ -49,15 +49,16 @@ public final class RecoveryPointCheck {
     }
   }
 
-  /** Asks a leader for the origin of its log. The numbers are the notary's. */
-  public record Question(long incarnation, long number, Ref<ToFetcher> notary) implements Message {}
+  /** Asks a leader for the origin of its log. The numbers are the fetcher's. */
+  public record Question(long incarnation, long number, Ref<ToFetcher> fetcher)
+      implements Message {}
 
   /** From a leader that still led after it was asked. */
   public record Answer(long incarnation, long number, LogDependency origin) implements ToFetcher {}
 
   /**
    * From the host: these logs are about to go on from disks alone, so earlier answers about them no
-   * longer count. The replica then passes the canvass on to its log.
+   * longer count. The replica then passes the rollback check on to its log.
    */
   public record Invalidate(List<LogExtent> ends, int node, long round) implements Message {
     public Invalidate {

@@ -73,14 +73,14 @@ public final class Shard {
    *
    * <p>It may also abort an attempt that cannot write, because no part does or one has declined, if
    * it makes no more use of that attempt's votes.
+   *
+   * @param dependencies the {@linkplain Voted#position position} of each vote that it follows from,
+   *     if the attempt may write. An abort has them too, since an older disk may hold another vote
    */
-  public record Decide(AttemptId attempt, boolean commit) implements Request {}
-
-  /** A decision, with the places at which the votes that it follows from are committed. */
-  public record DecideWithDependencies(Decide decide, List<LogDependency> cited)
+  public record Decide(AttemptId attempt, boolean commit, List<LogDependency> dependencies)
       implements Request {
-    public DecideWithDependencies {
-      cited = List.copyOf(cited);
+    public Decide {
+      dependencies = List.copyOf(dependencies);
     }
   }
 
@@ -123,11 +123,13 @@ public final class Shard {
   /** From a shard to a coordinator. */
   public sealed interface Reply {}
 
-  /** The vote on the part that {@code slot} names. */
-  public record Voted(AttemptId attempt, int slot, Vote vote) implements Reply {}
-
-  /** A vote, with a place in its shard's log at which it is committed. */
-  public record VotedWithPosition(Voted voted, LogDependency place) implements Reply {}
+  /**
+   * The vote on the part that {@code slot} names.
+   *
+   * @param position a committed one in the sender's log. If the vote is logged, then by there
+   */
+  public record Voted(AttemptId attempt, int slot, Vote vote, LogDependency position)
+      implements Reply {}
 
   /**
    * The vote cannot be repeated, and the attempt may have committed, or may yet. Either it is so

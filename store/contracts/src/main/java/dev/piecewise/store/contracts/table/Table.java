@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.table;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
 import java.util.List;
 
@@ -50,17 +51,18 @@ public final class Table {
    * Makes the changes in order, all or none.
    *
    * @param number 1 for a reign's first write, and one more for each that follows
+   * @param dependencies the positions in other shards' logs on which the changes depend
    */
-  public record Write(long reign, long number, List<Disk.Change> changes) implements Request {
+  public record Write(
+      long reign, long number, List<Disk.Change> changes, List<LogDependency> dependencies)
+      implements Request {
     public Write {
       changes = List.copyOf(changes);
+      dependencies = List.copyOf(dependencies);
     }
-  }
 
-  /** The reign's next {@link Write} depends on these places in other shards' logs. */
-  public record DependOn(long reign, List<LogDependency> cited) implements Request {
-    public DependOn {
-      cited = List.copyOf(cited);
+    public Write(long reign, long number, List<Disk.Change> changes) {
+      this(reign, number, changes, List.of());
     }
   }
 
@@ -132,28 +134,15 @@ public final class Table {
    * A reign begins, and nobody else's write will show in it.
    *
    * @param reign 1 for the first since this node started, and one more for each that follows
+   * @param start write number {@code n} is its proposal number {@code n}
    */
-  public record BecameLeader(long reign) implements Reply {}
+  public record BecameLeader(long reign, LeadershipStart start) implements Reply {}
 
   /**
    * Follows a {@link BecameLeader} at once, if an operator has restarted the log from a replica
    * that had not caught up with a copy. Each row was then committed, but not all at one time.
    */
   public record Torn(long reign) implements Reply {}
-
-  /**
-   * Comes before a reign's first answer, if other shards may cite this one. Write number {@code n}
-   * commits {@code n} commands {@linkplain LogDependency#after after} this place.
-   *
-   * @param cited what the table depends on so far
-   * @param forcedAt names the last forced restart of its log, or is 0 if that remembers none
-   */
-  public record LeadershipStart(LogDependency place, List<LogDependency> cited, long forcedAt)
-      implements Reply {
-    public LeadershipStart {
-      cited = List.copyOf(cited);
-    }
-  }
 
   /**
    * The reign, if there was one, has ended. Sent again whenever the hint changes.

@@ -25,7 +25,9 @@ public final class CoordinatorChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(exhaustive(), deep(), admission(), lengthy()).flatMap(List::stream).toList();
+    return Stream.of(exhaustive(), deep(), admission(), List.of(DepartureCheck.check()), lengthy())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

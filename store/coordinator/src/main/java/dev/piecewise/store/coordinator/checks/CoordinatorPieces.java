@@ -3,6 +3,7 @@ package dev.piecewise.store.coordinator.checks;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.ShardPieces;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -107,12 +108,13 @@ public final class CoordinatorPieces {
 
   public static Piece real(
       List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
+    return withDepartures(addresses, map, coordinatorSettings).hide(Store.DEPARTURES);
+  }
+
+  static Piece withDepartures(
+      List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
     return Piece.real("coordinator")
-        .bind(
-            _ -> new Coordinator(map, coordinatorSettings),
-            Store.COORDINATOR,
-            Shard.CLIENT,
-            Store.MAP_READER)
+        .bind(Coordinator.blueprint(map, coordinatorSettings))
         .start(addresses.toArray(Ref<?>[]::new));
   }
 
@@ -121,6 +123,12 @@ public final class CoordinatorPieces {
     ShardMap map = ShardMap.even(List.of(List.of(100, 101, 102), List.of(103, 104, 105)));
     return real(addresses.stream().map(it -> it.as(Store.COORDINATOR)).toList(), map, HASTY)
         .and(ShardPieces.models(map, model.cells()))
-        .hide(Shard.REPLICA, Shard.CLIENT, PeerShard.SHARD, Store.MAP_READER);
+        .hide(
+            Shard.REPLICA,
+            Shard.CLIENT,
+            PeerShard.SHARD,
+            RecoveryPointCheck.SHARD,
+            RecoveryPointCheck.FETCHER,
+            Store.MAP_READER);
   }
 }

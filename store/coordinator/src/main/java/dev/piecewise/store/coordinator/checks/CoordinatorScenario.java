@@ -7,6 +7,7 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.model.AnyDirectory;
@@ -112,7 +113,13 @@ record CoordinatorScenario(
     Piece cluster =
         coordinators(false)
             .and(shards())
-            .hide(Shard.REPLICA, Shard.CLIENT, PeerShard.SHARD, Store.MAP_READER);
+            .hide(
+                Shard.REPLICA,
+                Shard.CLIENT,
+                PeerShard.SHARD,
+                RecoveryPointCheck.SHARD,
+                RecoveryPointCheck.FETCHER,
+                Store.MAP_READER);
     cluster =
         splits()
             ? cluster.hide(Resharding.SHARD, Resharding.DIRECTOR)

@@ -3,6 +3,7 @@ package dev.piecewise.store.coordinator.checks;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -16,7 +17,7 @@ import java.util.Set;
 /**
  * What coordinators promise to shards, and what the shards' own checks assume of them: a name is
  * used for one attempt only, and a decision follows from the votes that were heard. Only an attempt
- * that cannot write may be aborted sooner.
+ * that cannot write may be aborted sooner. One that may write has the positions of those votes.
  */
 public final class DecisionValidityMonitor implements Monitor {
   private record PartName(AttemptId attempt, int slot) {}
@@ -26,6 +27,9 @@ public final class DecisionValidityMonitor implements Monitor {
 
   private final Set<AttemptId> writing = new HashSet<>();
   private final Map<PartName, VoteKind> heard = new HashMap<>();
+
+  /** That of the first copy of each vote that was heard. */
+  private final Map<PartName, LogDependency> positions = new HashMap<>();
 
   @Override
   public void observe(Event event) {
@@ -39,8 +43,17 @@ public final class DecisionValidityMonitor implements Monitor {
       }
     } else if (event instanceof Event.Delivered(_, Shard.Voted voted)) {
       heard.put(new PartName(voted.attempt(), voted.slot()), VoteKind.of(voted.vote()));
+      positions.putIfAbsent(new PartName(voted.attempt(), voted.slot()), voted.position());
     } else if (event
-        instanceof Event.Sent(_, Shard.Decide(AttemptId attemptId, boolean commit), _)) {
+        instanceof
+        Event.Sent(_, Shard.Decide(AttemptId attemptId, boolean commit, var dependencies), _)) {
+      Require.that(
+          !writing.contains(attemptId)
+              || attempts.get(attemptId).slots().stream()
+                  .map(slot -> positions.get(new PartName(attemptId, slot)))
+                  .filter(Objects::nonNull)
+                  .allMatch(dependencies::contains),
+          "a decision that may write has the position of each vote that was heard");
       List<VoteKind> stances =
           attempts.get(attemptId).slots().stream()
               .map(slot -> heard.get(new PartName(attemptId, slot)))

@@ -1,7 +1,7 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.checker.Piece;
-import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -15,11 +15,12 @@ import dev.piecewise.store.participant.ClockPoll;
 import dev.piecewise.store.participant.FollowerRelay;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.ParticipantSettings;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
 import dev.piecewise.store.participant.SplitTransfer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** The real participant as a piece, with settings small enough for a search to run into. */
 public final class ParticipantPieces {
@@ -103,45 +104,75 @@ public final class ParticipantPieces {
   /** The same for a shard that need not be in the founding map. */
   public static Piece real(
       ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
-    return real(founding, shard, participantSettings, face -> !face.equals(Reconciliation.SHARD));
+    return reconciled(founding, shard, participantSettings).hide(Reconciliation.SHARD);
   }
 
-  /** The same, with the interface that only an operator's reconciliation uses. */
+  /**
+   * The same, with the interface that only an operator's reconciliation uses. A node's shards share
+   * a fetcher. Here each has its own, so that it is a piece by itself.
+   */
   static Piece reconciled(
       ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
-    return real(founding, shard, participantSettings, _ -> true);
+    return started(founding, shard, participantSettings).and(fetchers(shard.nodes(), shard.name()));
   }
 
-  /** The models of a table cite nothing, so there is nothing to vouch for. */
-  private static Piece real(
-      ShardMap founding,
-      ShardMap.Owner shard,
-      ParticipantSettings participantSettings,
-      Predicate<Interface<?>> served) {
-    Interface<?>[] faces =
-        Participant.INTERFACES.stream()
-            .filter(served.and(face -> !face.equals(RecoveryPointCheck.SHARD)))
-            .toArray(Interface<?>[]::new);
-    Piece piece =
-        Piece.real("participant")
-            .bind(_ -> new Participant(founding, shard.shard(), participantSettings), faces);
+  private static Piece started(
+      ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
+    Piece piece = unstarted(founding, participantSettings, shard.name());
     for (int node : shard.nodes()) {
       piece = piece.start(Shard.at(node, shard.shard()));
     }
     return piece;
   }
 
+  /** The participants of any shard. None is started. */
+  public static Piece unstarted(
+      ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
+    return Piece.real("participant")
+        .bind(Participant.blueprint(founding, participantSettings, fetcher));
+  }
+
+  public static Piece fetchers(List<Integer> nodes, String name) {
+    return Piece.real("recovery point fetcher")
+        .bind(RecoveryPointFetcher.blueprint())
+        .start(fetchersAt(nodes, name));
+  }
+
+  /** Only for a check in which no disk is damaged. */
+  public static Piece instantFetchers(List<Integer> nodes, String name) {
+    return Piece.model("instant fetcher")
+        .bind(_ -> new InstantFetcher(), RecoveryPointCheck.FETCHER)
+        .start(fetchersAt(nodes, name));
+  }
+
+  private static Ref<?>[] fetchersAt(List<Integer> nodes, String name) {
+    return nodes.stream()
+        .map(node -> RecoveryPointCheck.FETCHER.at(node, name))
+        .toArray(Ref<?>[]::new);
+  }
+
   /** A founding shard and its descendants, each on a model of its table. */
   public static Piece lineage(ShardPieces.Recipe recipe, ParticipantSettings participantSettings) {
+    return lineage(recipe, participantSettings, false);
+  }
+
+  static Piece lineage(
+      ShardPieces.Recipe recipe, ParticipantSettings participantSettings, boolean instantFetchers) {
     ShardMap map = recipe.map();
     ShardMap.Range founder = map.rangesOf(recipe.shard()).getFirst();
     var cells = new TreeMap<>(recipe.cells());
     cells.keySet().removeIf(key -> !founder.slots().contains(Slots.of(key)));
     Piece lineage =
         onTable(
-            map, founder.owner(), participantSettings, TableContents.of(Participant.rowsOf(cells)));
+            map,
+            founder.owner(),
+            participantSettings,
+            TableContents.of(Participant.rowsOf(cells)),
+            instantFetchers);
     for (ShardMap.Owner child : recipe.descendants()) {
-      lineage = lineage.and(onTable(map, child, participantSettings, TableContents.EMPTY));
+      lineage =
+          lineage.and(
+              onTable(map, child, participantSettings, TableContents.EMPTY, instantFetchers));
     }
     return lineage.hide(
         Table.REPLICA, Table.CLIENT, SplitTransfer.PEER, ClockPoll.REPLICA, FollowerRelay.REPLICA);
@@ -156,8 +187,14 @@ public final class ParticipantPieces {
       ShardMap map,
       ShardMap.Owner shard,
       ParticipantSettings participantSettings,
-      TableContents rows) {
-    return real(map, shard, participantSettings)
+      TableContents rows,
+      boolean instantFetchers) {
+    return started(map, shard, participantSettings)
+        .hide(Reconciliation.SHARD)
+        .and(
+            instantFetchers
+                ? instantFetchers(shard.nodes(), shard.name())
+                : fetchers(shard.nodes(), shard.name()))
         .and(TablePieces.model(shard.name(), shard.nodes(), rows));
   }
 }

@@ -40,6 +40,7 @@ final class ShardExhaustiveChecks {
 
   private static Check twoConflicting(String name, int replicas, Bounds bounds) {
     return ShardScenario.of(PLAIN, replicas, 1)
+        .withInstantFetchers()
         .allReal("participant.safety." + name, ShardWorkloads.TWO_CONFLICTING, ONCE)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
         .reaches("both commit", view -> view.only(AnyCoordinator.class).commits() == 2)
@@ -115,6 +116,7 @@ final class ShardExhaustiveChecks {
 
   private static Check abandonedAttempt() {
     return ShardScenario.of(PLAIN, 2, 1)
+        .withInstantFetchers()
         .allReal("participant.progress.abandoned-attempt", ShardWorkloads.ONE_TRANSFER, ONCE)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
         .patience(10_000)

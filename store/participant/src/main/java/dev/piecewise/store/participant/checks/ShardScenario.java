@@ -19,7 +19,11 @@ import java.util.stream.Stream;
 
 /** The shards of a check. Each replica has a node to itself, and so have the coordinators. */
 record ShardScenario(
-    ShardMap map, ParticipantSettings settings, ShardModel.Aging aging, SplitScenario descent) {
+    ShardMap map,
+    ParticipantSettings settings,
+    ShardModel.Aging aging,
+    SplitScenario descent,
+    boolean instantFetchers) {
   private static final int COORDINATORS_NODE = 99;
   private static final int DIRECTORS_NODE = 98;
 
@@ -31,13 +35,21 @@ record ShardScenario(
       nodes.add(IntStream.range(first, first + count).boxed().toList());
     }
     return new ShardScenario(
-        ShardMap.even(nodes), participantSettings, ShardModel.Aging.NONE, SplitScenario.NONE);
+        ShardMap.even(nodes),
+        participantSettings,
+        ShardModel.Aging.NONE,
+        SplitScenario.NONE,
+        false);
   }
 
   /** The same while time passes, up to a generation. */
   ShardScenario agingUpTo(int generation) {
     return new ShardScenario(
-        map, ParticipantPieces.aging(settings), new ShardModel.Aging(1, generation), descent);
+        map,
+        ParticipantPieces.aging(settings),
+        new ShardModel.Aging(1, generation),
+        descent,
+        instantFetchers);
   }
 
   /**
@@ -45,18 +57,24 @@ record ShardScenario(
    */
   ShardScenario splitting(AnyDirectory.Habits habits, int replicas, int... cuts) {
     return new ShardScenario(
-        map, settings, aging, SplitScenario.of(first(), habits, replicas, cuts));
+        map, settings, aging, SplitScenario.of(first(), habits, replicas, cuts), instantFetchers);
   }
 
   /** The same with what keeps forgetting going through long faults. */
   ShardScenario withUpkeep() {
     var thinning = new ShardModel.Aging(aging.generationsKept(), aging.lastGeneration(), true);
-    return new ShardScenario(map, ParticipantPieces.withUpkeep(settings), thinning, descent);
+    return new ShardScenario(
+        map, ParticipantPieces.withUpkeep(settings), thinning, descent, instantFetchers);
   }
 
   /** The same while the first shard is also moved, twice. */
   ShardScenario moving() {
-    return new ShardScenario(map, settings, aging, descent.moving(first()));
+    return new ShardScenario(map, settings, aging, descent.moving(first()), instantFetchers);
+  }
+
+  /** The same with {@link InstantFetcher}s. */
+  ShardScenario withInstantFetchers() {
+    return new ShardScenario(map, settings, aging, descent, true);
   }
 
   /** The first shard is real, and must refine the model that stands in for the others. */
@@ -118,14 +136,16 @@ record ShardScenario(
 
   private Piece model(ShardMap.Owner founder, ShardModel.Aging time) {
     return ShardPieces.model(
-        map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, time);
+        new ShardPieces.Recipe(
+            map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, time, true));
   }
 
   private Piece real(ShardMap.Owner founder) {
+
     var recipe =
         new ShardPieces.Recipe(
             map, founder.shard(), childrenOf(founder), ShardWorkloads.OPENING, aging);
-    return ParticipantPieces.lineage(recipe, settings);
+    return ParticipantPieces.lineage(recipe, settings, instantFetchers);
   }
 
   private Piece drivers(List<ShardWorkItem> errands, AnyCoordinator.Habits habits) {

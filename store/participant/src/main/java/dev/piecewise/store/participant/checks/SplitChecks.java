@@ -67,6 +67,7 @@ final class SplitChecks {
   private static Check straddling() {
     return ShardScenario.of(PLAIN, 1, 1)
         .splitting(ORDERS_ONCE, 1, ShardWorkloads.CUT)
+        .withInstantFetchers()
         .allReal("participant.split.straddling", ShardWorkloads.ONE_STRADDLER, ONCE)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
         .reachesMark(ACROSS, "turned a request away", "finished a split")
@@ -106,6 +107,7 @@ final class SplitChecks {
   private static Check crashing() {
     return ShardScenario.of(PLAIN, 1)
         .splitting(new AnyDirectory.Habits(2, false, false), 1, ShardWorkloads.CUT)
+        .withInstantFetchers()
         .refinement("participant.split.crashing", List.of(), ONCE)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
         .reachesMark("recovered a bequest", "dropped an earlier copy", "finished a split")

@@ -8,6 +8,7 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
@@ -68,6 +69,7 @@ final class AutoSplitterCheck {
           Math.abs((at - slots.first()) - (slots.last() + 1 - at)) <= 1, "it is split in half");
       Integer before = shardById.put(ask.id(), split.shard());
       Require.ofSender(before == null || before == split.shard(), "an id names one change");
+      context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
     }
 
     /** An id keeps its outcome, so a refusal would be for ever. */

@@ -6,8 +6,10 @@ import java.util.List;
 /**
  * A hint to a guide: some replica is the first to apply these changes. What a component has logged
  * tells which hidden steps its model should take, and in what order.
+ *
+ * @param position that of the changes in their log
  */
-record CommitHint(int group, List<Disk.Change> changes) {
+record CommitHint(int group, long position, List<Disk.Change> changes) {
   CommitHint {
     changes = List.copyOf(changes);
   }

@@ -65,7 +65,7 @@ final class CommitLookahead {
   void foresee(RecordedStep recordedStep) {
     foreseen++;
     switch (recordedStep.message()) {
-      case CommitHint(int shard, List<Disk.Change> changes) ->
+      case CommitHint(int shard, _, List<Disk.Change> changes) ->
           comingFor(shard).add(new Commit(foreseen, changes, 0));
       case AttemptId _ -> {
         notes.add(new Note());
@@ -106,7 +106,7 @@ final class CommitLookahead {
   /** Follows the next entry, and returns what the model of this shard has to catch up on. */
   List<Stretch> follow(RecordedStep recordedStep, int shard) {
     followed++;
-    if (recordedStep.message() instanceof CommitHint(_, List<Disk.Change> changes)) {
+    if (recordedStep.message() instanceof CommitHint(_, _, List<Disk.Change> changes)) {
       return upTo(comingFor(shard), followed, changes.size());
     } else if (recordedStep.kind() == RecordedStep.Kind.NOTED) {
       return upToVote(writeIn(recordedStep), comingFor(shard));

@@ -8,8 +8,6 @@ import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.record.RecordedAction;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.contracts.shard.PeerShard;
-import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.table.TableBatch;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -59,14 +57,16 @@ final class RecordRouter {
     }
     var face = next.machine().face();
     if (!face.equals(Log.REPLICA)) {
-      return sink.test(stack.client, entry(next, withoutCitations(next.message())));
+      return sink.test(stack.client, entry(next, next.message()));
     }
     boolean more = sink.test(stack.log, entry(next, withDigest(next.message())));
     if (next.message() instanceof Log.Apply(long position, TableBatch tableBatch)
         && position > stack.committed) {
       stack.committed = position;
       more &=
-          sink.test(stack.client, entry(next, new CommitHint(stack.group, tableBatch.changes())));
+          sink.test(
+              stack.client,
+              entry(next, new CommitHint(stack.group, position, tableBatch.changes())));
     }
     return more;
   }
@@ -89,15 +89,6 @@ final class RecordRouter {
       // Its followers have said so.
     }
     return stack;
-  }
-
-  private static Object withoutCitations(Object message) {
-    return switch (message) {
-      case Shard.VotedWithPosition it -> it.voted();
-      case Shard.DecideWithDependencies it -> it.decide();
-      case PeerShard.VoteReportWithPosition it -> it.resolved();
-      case null, default -> message;
-    };
   }
 
   /** A log does not look into its commands, so its model can keep something smaller. */

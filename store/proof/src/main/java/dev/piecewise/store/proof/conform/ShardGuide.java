@@ -10,9 +10,11 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -39,7 +41,13 @@ final class ShardGuide implements Guide<ShardModel> {
       new Boundary(
           Shard.REPLICA,
           List.of(
-              Shard.REPLICA, Shard.CLIENT, PeerShard.SHARD, Resharding.SHARD, Resharding.DIRECTOR));
+              Shard.REPLICA,
+              Shard.CLIENT,
+              PeerShard.SHARD,
+              RecoveryPointCheck.SHARD,
+              RecoveryPointCheck.FETCHER,
+              Resharding.SHARD,
+              Resharding.DIRECTOR));
 
   /**
    * An abort may overtake a vote that is cast but not yet committed. Then it is delivered again.
@@ -47,6 +55,7 @@ final class ShardGuide implements Guide<ShardModel> {
   private final SpillableMap<AttemptId, RecordedStep> earlyAborts;
 
   private final OpenQueries queries;
+  private final VotePositions positions;
   private final CommitLookahead log = new CommitLookahead();
 
   /** From this stamp up the log has shown no thinning, so the model's leave to thin is not used. */
@@ -55,6 +64,7 @@ final class ShardGuide implements Guide<ShardModel> {
   ShardGuide(SpillableMaps spillableMaps) {
     earlyAborts = spillableMaps.create();
     queries = new OpenQueries(spillableMaps);
+    positions = new VotePositions(spillableMaps);
   }
 
   void thinned(List<ShardRow.CollectedRange> stretches) {
@@ -79,8 +89,9 @@ final class ShardGuide implements Guide<ShardModel> {
   @Override
   public void notice(RecordedStep recordedStep, ModelControl<ShardModel> lineage) {
     int shard = shardOf(recordedStep.machine());
+    positions.notice(recordedStep);
     log.follow(recordedStep, shard).forEach(stretch -> catchUp(shard, stretch, lineage));
-    if (recordedStep.message() instanceof Shard.Decide(AttemptId attemptId, boolean commit)
+    if (recordedStep.message() instanceof Shard.Decide(AttemptId attemptId, boolean commit, _)
         && !commit) {
       ShardModel model = lineage.model();
       if (model.preparesOf(attemptId).stream().anyMatch(it -> model.voteOn(nameOf(it)).isEmpty())) {
@@ -181,24 +192,31 @@ final class ShardGuide implements Guide<ShardModel> {
   public void explain(RecordedStep sent, ModelControl<ShardModel> lineage) {
     Ref<?> to = sent.to();
     switch (sent.message()) {
-      case Shard.Voted(AttemptId read, _, Vote vote) when queries.has(read) ->
+      case Shard.Voted(AttemptId read, _, Vote vote, LogDependency position)
+          when queries.has(read) ->
           lineage.take(
               vote == Vote.Refused.BUSY
-                  ? ModelAction.of("be too busy for " + read, read)
-                  : ModelAction.of("answer " + read, read).choosing(vote));
-      case Shard.Voted(AttemptId attemptId, int slot, Vote vote) ->
+                  ? ModelAction.of("be too busy for " + read, read).choosing(position.shard())
+                  : ModelAction.of("answer " + read, read).choosing(vote, position.shard()));
+      case Shard.Voted(AttemptId attemptId, int slot, Vote vote, LogDependency position) ->
           tell(
               to,
               new SubtransactionId(attemptId, slot),
               vote instanceof Vote.Refused,
               vote,
+              position,
               lineage);
-      case PeerShard.VoteReport(AttemptId attemptId, int slot, PeerShard.VoteKind voteKind) ->
+      case PeerShard.VoteReport(
+              AttemptId attemptId,
+              int slot,
+              PeerShard.VoteKind voteKind,
+              LogDependency position) ->
           tell(
               to,
               new SubtransactionId(attemptId, slot),
               voteKind == PeerShard.VoteKind.NO,
               null,
+              position,
               lineage);
       case Shard.Forgotten(AttemptId attemptId, int slot) -> {
         var part = new SubtransactionId(attemptId, slot);
@@ -240,6 +258,10 @@ final class ShardGuide implements Guide<ShardModel> {
           lineage.take(ModelAction.of("tell " + to + " " + settled, settled.below()));
       case PeerShard.Message news ->
           lineage.take(ModelAction.of("send news to " + to, to).choosing(news));
+      case RecoveryPointCheck.Answer _ -> {
+        String answering = ShardModel.answering(to, shardOf(sent.machine()));
+        lineage.take(ModelAction.of(answering, answering));
+      }
       case Resharding.Report report -> lineage.take(report(to, report, shardOf(sent.machine())));
       default -> {}
     }
@@ -250,6 +272,7 @@ final class ShardGuide implements Guide<ShardModel> {
       SubtransactionId part,
       boolean refused,
       Vote vote,
+      LogDependency position,
       ModelControl<ShardModel> lineage) {
     if (lineage.model().voteOn(part).isEmpty()) {
       queries.requireNotGivenUp(part.attempt());
@@ -260,7 +283,7 @@ final class ShardGuide implements Guide<ShardModel> {
     String verb = refused && lineage.model().voteOn(part).isEmpty() ? "refuse " : "tell ";
     lineage.take(
         ModelAction.of(verb + asker + " about " + part, part.attempt())
-            .choosing(vote == Vote.Refused.BUSY));
+            .choosing(position.shard(), vote == Vote.Refused.BUSY));
   }
 
   private void explainForgotten(

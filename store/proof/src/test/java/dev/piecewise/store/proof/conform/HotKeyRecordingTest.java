@@ -12,7 +12,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SpillableMaps;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -65,7 +67,11 @@ class HotKeyRecordingTest {
     answer(read, (String) null);
     commit(within);
     tell(within);
-    add(Kind.TOOK, replica, new Shard.Decide(across.attempt(), true));
+    add(
+        Kind.TOOK,
+        replica,
+        new Shard.Decide(
+            across.attempt(), true, List.of(LogDependency.startOf(0), LogDependency.startOf(1))));
     log(List.of(new Disk.Delete(seat)));
     shard.finish();
   }
@@ -103,11 +109,17 @@ class HotKeyRecordingTest {
 
   @Test
   void aVoteThatIsLostWithItsReignTakesEffectWhenItIsCastAgain() {
-    add(Kind.TOOK, Table.CLIENT.at(0, "0"), new Table.BecameLeader(1));
+    add(
+        Kind.TOOK,
+        Table.CLIENT.at(0, "0"),
+        new Table.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))));
     Shard.Prepare within = prepare(false, A);
     note(within);
     replica = Shard.REPLICA.at(1, "0");
-    add(Kind.TOOK, Table.CLIENT.at(1, "0"), new Table.BecameLeader(1));
+    add(
+        Kind.TOOK,
+        Table.CLIENT.at(1, "0"),
+        new Table.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))));
     answer(read(A), (String) null);
     note(within);
     commit(within);
@@ -151,7 +163,7 @@ class HotKeyRecordingTest {
   }
 
   private void log(List<Disk.Change> changes) {
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new CommitHint(0, changes));
+    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new CommitHint(0, 0, changes));
   }
 
   private static Disk.Change cast(Shard.Prepare prepare) {
@@ -164,7 +176,10 @@ class HotKeyRecordingTest {
   }
 
   private void tell(Shard.Prepare prepare) {
-    add(Kind.SENT, CLIENT, new Shard.Voted(prepare.attempt(), SLOT, yes(prepare)));
+    add(
+        Kind.SENT,
+        CLIENT,
+        new Shard.Voted(prepare.attempt(), SLOT, yes(prepare), LogDependency.startOf(0)));
   }
 
   private AttemptId read(Bytes... keys) {
@@ -182,7 +197,10 @@ class HotKeyRecordingTest {
         Stream.of(values)
             .<OpResult>map(it -> new OpResult.Value(Optional.ofNullable(it).map(Bytes::of)))
             .toList();
-    add(Kind.SENT, CLIENT, new Shard.Voted(read, SLOT, new Vote.Yes(results)));
+    add(
+        Kind.SENT,
+        CLIENT,
+        new Shard.Voted(read, SLOT, new Vote.Yes(results), LogDependency.startOf(0)));
   }
 
   private void add(Kind kind, Ref<?> to, Object message) {

@@ -9,6 +9,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -85,11 +86,15 @@ class RenewalRecordingTest {
       add(REPLICA, Kind.NOTED, REPLICA, attemptId);
     }
     log(new Disk.Put(RowKeys.vote(attemptId), new ShardRow.VoteRecord(vote, List.of())));
-    add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(attemptId, subtransaction.slot(), vote));
+    add(
+        REPLICA,
+        Kind.SENT,
+        CLIENT,
+        new Shard.Voted(attemptId, subtransaction.slot(), vote, LogDependency.startOf(0)));
   }
 
   private void log(Disk.Change change) {
-    var commitHint = new CommitHint(0, List.of(change));
+    var commitHint = new CommitHint(0, 0, List.of(change));
     add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), commitHint);
   }
 

@@ -12,6 +12,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.AttemptId;
@@ -116,7 +117,11 @@ class ThinningRecordingTest {
   }
 
   private void log(Disk.Put row) {
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new CommitHint(0, List.of(row)));
+    add(
+        Log.REPLICA.at(0, "0"),
+        Kind.SENT,
+        Log.CLIENT.at(0, "0"),
+        new CommitHint(0, 0, List.of(row)));
   }
 
   private void assertMustNotBeForgotten(List<Integer> slots) {
@@ -129,8 +134,17 @@ class ThinningRecordingTest {
       add(REPLICA, Kind.NOTED, REPLICA, ATTEMPT);
     }
     log(new Disk.Put(RowKeys.vote(ATTEMPT), new ShardRow.VoteRecord(YES, slots)));
-    add(REPLICA, Kind.SENT, CLIENT, new Shard.Voted(ATTEMPT, PART.slot(), YES));
-    add(REPLICA, Kind.TOOK, REPLICA, new Shard.Decide(ATTEMPT, true));
+    add(
+        REPLICA,
+        Kind.SENT,
+        CLIENT,
+        new Shard.Voted(ATTEMPT, PART.slot(), YES, LogDependency.startOf(0)));
+    add(
+        REPLICA,
+        Kind.TOOK,
+        REPLICA,
+        new Shard.Decide(
+            ATTEMPT, true, List.of(LogDependency.startOf(0), LogDependency.startOf(1))));
   }
 
   private void tellForgotten(List<Integer> slots) {

@@ -16,7 +16,9 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.model.LogModel;
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Placement;
@@ -56,7 +58,7 @@ class UnfinishedRecordingTest {
         Log.REPLICA.at(0),
         Kind.SENT,
         Log.CLIENT.at(0),
-        new CommitHint(ReplicaGroup.DIRECTORY, List.of(begun)));
+        new CommitHint(ReplicaGroup.DIRECTORY, 1, List.of(begun)));
     add(DESK, Kind.TOOK, DESK, new Placement.Ask(2, new TopologyChange.Unpin(1), OPERATOR));
     add(DESK, Kind.SENT, OPERATOR, new Placement.Answer(2, new ChangeOutcome.Done()));
     assertThat(check(this::placement))
@@ -72,7 +74,11 @@ class UnfinishedRecordingTest {
     for (int node = 0; node < 3; node++) {
       add(Log.REPLICA.at(node, "0"), Kind.TOOK, Log.REPLICA.at(node, "0"), new Log.Open(0));
     }
-    add(Log.REPLICA.at(0, "0"), Kind.SENT, Log.CLIENT.at(0, "0"), new Log.BecameLeader(1));
+    add(
+        Log.REPLICA.at(0, "0"),
+        Kind.SENT,
+        Log.CLIENT.at(0, "0"),
+        new Log.BecameLeader(1, new LeadershipStart(LogDependency.startOf(0))));
     add(Log.REPLICA.at(1, "0"), Kind.SENT, Log.CLIENT.at(1, "0"), new Log.BecameFollower(0));
     assertThat(check(this::log))
         .returns(Verdict.PASS, ConformanceResult::verdict)

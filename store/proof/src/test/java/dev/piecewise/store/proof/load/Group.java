@@ -4,6 +4,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.store.contracts.log.LeadershipStart;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +55,10 @@ final class Group {
     for (Processors.Host replica : replicas) {
       var news =
           replica == leader
-              ? new Table.BecameLeader(1)
+              ? new Table.BecameLeader(
+                  1,
+                  new LeadershipStart(
+                      LogDependency.startOf(ReplicaGroup.idOf(leader.self().name()))))
               : new Table.BecameFollower(leader.self().node());
       replica.queue(0, () -> reply(news, replica));
     }

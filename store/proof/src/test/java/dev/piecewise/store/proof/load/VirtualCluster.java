@@ -1,14 +1,18 @@
 package dev.piecewise.store.proof.load;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.CoordinatorSettings;
 import dev.piecewise.store.participant.Participant;
+import dev.piecewise.store.participant.RecoveryPointFetcher;
+import dev.piecewise.store.participant.checks.InstantFetcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +50,10 @@ final class VirtualCluster {
       groups.add(group);
     }
     for (int node = 0; node < NODES; node++) {
+      @SuppressWarnings("unchecked") // It is sent only its own messages.
+      var fetcher = (Machine<Object>) (Machine<?>) new InstantFetcher();
+      processors.add(
+          fetcher, RecoveryPointCheck.FETCHER.at(node), 0, RecoveryPointFetcher.INTERFACES);
       for (int thread = 0; thread < Processors.THREADS_IN_A_NODE; thread++) {
         var address = Store.COORDINATOR.at(node, Integer.toString(thread));
         var coordinator = new Coordinator(map, CoordinatorSettings.production());

@@ -79,11 +79,12 @@ final class DuplicateIdChecks {
   }
 
   private static Piece processes() {
-    Piece piece = Piece.real("replication").bind(_ -> new ReplicaProcess(), Log.REPLICA, Raft.PEER);
+    Piece piece = Piece.real("replication").bind(ReplicaProcess::new, Log.REPLICA, Raft.PEER);
     for (int node : MEMBERS) {
-      piece = piece.startOn(Log.REPLICA.at(node), Replication.foundingRows(MEMBERS));
+      piece =
+          piece.startOn(Log.REPLICA.at(node, RaftScenario.NAME), Replication.foundingRows(MEMBERS));
     }
-    return piece.start(Log.REPLICA.at(DUPLICATE)).hide(Raft.PEER);
+    return RaftPieces.ownedForAnyClient(piece.start(Log.REPLICA.at(DUPLICATE, RaftScenario.NAME)));
   }
 
   private static Piece clients() {
@@ -116,7 +117,7 @@ final class DuplicateIdChecks {
   }
 
   private static boolean is(View view, int node, Predicate<ReplicaStatus> holds) {
-    ReplicaProcess process = view.at(Log.REPLICA.at(node), ReplicaProcess.class);
+    ReplicaProcess process = view.at(Log.REPLICA.at(node, RaftScenario.NAME), ReplicaProcess.class);
     return process != null
         && process.replica().hasStarted()
         && holds.test(process.replica().status());

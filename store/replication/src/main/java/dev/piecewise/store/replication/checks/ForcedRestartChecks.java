@@ -124,7 +124,9 @@ final class ForcedRestartChecks {
 
   private static Piece clients(Occasion occasion) {
     return Piece.model("clients and operator")
-        .share(() -> new Clients(occasion), MEMBERS.stream().map(Log.CLIENT::at).toList());
+        .share(
+            () -> new Clients(occasion),
+            MEMBERS.stream().map(node -> Log.CLIENT.at(node, RaftScenario.NAME)).toList());
   }
 
   private static Check check(String name, Occasion occasion) {
@@ -161,7 +163,7 @@ final class ForcedRestartChecks {
   }
 
   private static boolean holdsAnother(View view, ReplicaStatus replica) {
-    Map<Bytes, Object> disk = view.durableDisk(Log.REPLICA.at(replica.node()));
+    Map<Bytes, Object> disk = view.durableDisk(Log.REPLICA.at(replica.node(), RaftScenario.NAME));
     return replica.stored() == 1
         && Replication.entryIn(disk, replica.lastIndex())
             instanceof RaftEntry.Command(Object command)
@@ -263,7 +265,7 @@ final class ForcedRestartChecks {
             context.send(context.self(Log.REPLICA), new Log.Checkpointed(position));
           }
         }
-        case Log.BecameLeader(long reign) -> {
+        case Log.BecameLeader(long reign, _) -> {
           client.reign = reign;
           client.hasLeader = true;
         }
@@ -399,7 +401,8 @@ final class ForcedRestartChecks {
     }
 
     private static void send(int node, Log.Request request, ModelContext step) {
-      step.at(Log.CLIENT.at(node)).send(Log.REPLICA.at(node), request);
+      step.at(Log.CLIENT.at(node, RaftScenario.NAME))
+          .send(Log.REPLICA.at(node, RaftScenario.NAME), request);
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.piecewise.store.replication.checks;
 
 import dev.piecewise.checker.Piece;
+import dev.piecewise.machine.Blueprint;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.replication.Raft;
-import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.replication.ReplicationSettings.Batching;
@@ -31,17 +33,55 @@ public final class RaftPieces {
   static final ReplicationSettings GATHERING =
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
+  /** The checker copies no folder, so every disk stays in one place. */
+  private static final long PLACE = 0;
+
   private RaftPieces() {}
+
+  static Blueprint blueprint(ReplicationSettings settings) {
+    return Replication.blueprint(_ -> settings, () -> PLACE);
+  }
+
+  /** The replicas of any log. None is started. */
+  public static Piece unstarted(ReplicationSettings settings) {
+    return Piece.real("replication").bind(blueprint(settings));
+  }
+
+  /** Replicas with a stand-in for placement at each. Only their clients can see them. */
+  public static Piece owned(Piece replicas) {
+    return owned(replicas, true);
+  }
+
+  /** The same for {@link LogPieces#anyClient}, which lists its replicas itself. */
+  public static Piece ownedForAnyClient(Piece replicas) {
+    return owned(replicas, false);
+  }
+
+  private static Piece owned(Piece replicas, boolean lists) {
+    List<Ref<Log.Request>> addresses =
+        replicas
+            .composition()
+            .parts()
+            .getFirst()
+            .addresses()
+            .map(it -> it.as(Log.REPLICA))
+            .toList();
+    return replicas.and(LogPieces.owners(addresses, lists)).hide(Raft.PEER, Log.OWNER);
+  }
 
   public static Piece real(String name, List<Integer> members) {
     return real(name, members, List.of(), TINY);
   }
 
-  /** The spares start on empty disks, even if they are members. The other members are founders. */
   public static Piece real(
       String name, List<Integer> members, List<Integer> spares, ReplicationSettings settings) {
-    Piece piece =
-        Piece.real("replication").bind(_ -> Replica.withoutOwner(settings), Log.REPLICA, Raft.PEER);
+    return owned(replicas(name, members, spares, settings));
+  }
+
+  /** The spares start on empty disks, even if they are members. The other members are founders. */
+  public static Piece replicas(
+      String name, List<Integer> members, List<Integer> spares, ReplicationSettings settings) {
+    Piece piece = unstarted(settings);
     for (int node : members) {
       if (!spares.contains(node)) {
         piece = piece.startOn(Log.REPLICA.at(node, name), Replication.foundingRows(members));
@@ -50,6 +90,6 @@ public final class RaftPieces {
     for (int node : spares) {
       piece = piece.start(Log.REPLICA.at(node, name));
     }
-    return piece.hide(Raft.PEER);
+    return piece;
   }
 }

@@ -93,6 +93,11 @@ final class RaftRandomChecks {
             .safety("overtaken-leader", RESTARTS)
             .reachesMark("entries overwritten", "suspect cleared")
             .search(onceOvertaken(STORMY, 6_000, 80)),
+        stormy(THREE.safetyAsDirectory("deep", RESTARTS)).search(Search.deep(STORMY, 4_000, 600)),
+        UNBATCHED
+            .safetyAsDirectory("overtaken-leader", RESTARTS)
+            .reachesMark("entries overwritten", "suspect cleared")
+            .search(onceOvertaken(STORMY, 6_000, 80)),
         GROWING
             .safety("overtaken-with-a-learner")
             .reachesMark("suspect cleared")

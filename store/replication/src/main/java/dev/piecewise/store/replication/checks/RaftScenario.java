@@ -8,6 +8,7 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
 import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.replication.ReplicationSettings;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 /** Real replicas with any client, and the three kinds of check that are made of them. */
 record RaftScenario(
     List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
-  static final String NAME = "";
+  static final String NAME = "0";
 
   static RaftScenario ofThree(Demand demand) {
     return new RaftScenario(List.of(0, 1, 2), List.of(), RaftPieces.TINY, demand);
@@ -50,6 +51,13 @@ record RaftScenario(
         .of(LogPieces.promising(replicas()).and(clients()));
   }
 
+  /** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
+  Check safetyAsDirectory(String name, Crash... crashes) {
+    String log = ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY);
+    Piece system = LogPieces.promising(replicas(log)).and(clients(log));
+    return RaftInvariants.addTo(named("safety.directory." + name, crashes).of(system));
+  }
+
   Check refinement(String name, Crash... crashes) {
     return named("refines-log." + name, crashes)
         .of(replicas())
@@ -73,11 +81,19 @@ record RaftScenario(
   }
 
   private Piece replicas() {
-    return RaftPieces.real(NAME, members, spares, settings);
+    return replicas(NAME);
+  }
+
+  private Piece replicas(String log) {
+    return RaftPieces.ownedForAnyClient(RaftPieces.replicas(log, members, spares, settings));
   }
 
   private Piece clients() {
+    return clients(NAME);
+  }
+
+  private Piece clients(String log) {
     List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).distinct().toList();
-    return LogPieces.anyClient(NAME, nodes, demand).watchedBy("repairs", DamagedDiskMonitor::new);
+    return LogPieces.anyClient(log, nodes, demand).watchedBy("repairs", DamagedDiskMonitor::new);
   }
 }

@@ -30,10 +30,14 @@ final class ReplicaProcess implements Machine<Object> {
     CONNECT
   }
 
-  private final Replica replica = Replica.withoutOwner(RaftPieces.TINY);
+  private final Replica replica;
 
   /** The second process is off the network until a timer fires, so that it may come at any time. */
   private boolean connected;
+
+  ReplicaProcess(Ref<?> self) {
+    replica = (Replica) RaftPieces.blueprint(RaftPieces.TINY).factory().apply(self);
+  }
 
   Replica replica() {
     return replica;

@@ -14,8 +14,10 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.LogPieces;
+import dev.piecewise.store.contracts.log.model.SoleLogOwner;
 import dev.piecewise.store.replication.LogId;
 import dev.piecewise.store.replication.Membership;
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicationSettings;
 import java.util.Collections;
@@ -70,7 +72,9 @@ final class RetirementChecks {
             .<Ref<?>>flatMap(node -> Stream.of(Log.CLIENT.at(node, NAME), Log.OWNER.at(node, NAME)))
             .toList();
     return Check.named(name)
-        .of(LogPieces.promising(RaftPieces.real(NAME, FOUNDERS, AWAY, ONE_BY_ONE)))
+        .of(
+            LogPieces.promising(
+                RaftPieces.replicas(NAME, FOUNDERS, AWAY, ONE_BY_ONE).hide(Raft.PEER)))
         .within(Piece.model("mover").share(Mover::new, addresses))
         .faults(Faults.lossy());
   }
@@ -113,7 +117,7 @@ final class RetirementChecks {
     public void receive(Object message, Context context) {
       int node = context.self().node();
       switch (message) {
-        case Log.BecameLeader(long reign) -> reigns.put(node, reign);
+        case Log.BecameLeader(long reign, _) -> reigns.put(node, reign);
         case Log.BecameFollower _ -> endReign(node);
         case Log.MembersChanged _ -> moved = true;
         case Log.Closing() -> {
@@ -122,6 +126,7 @@ final class RetirementChecks {
           context.send(context.self(Log.REPLICA), new Log.Closed());
         }
         case Log.Erased() -> erased++;
+        case Log.ToOwner request -> SoleLogOwner.answer(request, context);
         default -> {}
       }
     }
@@ -169,6 +174,7 @@ final class RetirementChecks {
 
     private void open(int node, ModelContext step) {
       unopened.remove(node);
+      send(node, SoleLogOwner.LISTING, step);
       send(node, new Log.Open(0), step);
     }
 

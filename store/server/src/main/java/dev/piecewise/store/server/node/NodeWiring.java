@@ -1,14 +1,15 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
 import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.StorageKind;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.TypeTable;
 import dev.piecewise.store.contracts.placement.Placement;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -27,7 +28,6 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
-import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.server.witness.WitnessStore;
@@ -51,7 +51,7 @@ import java.util.stream.Stream;
  * Which machines one node runs, on which threads and disks. This is the only place where the
  * components' classes meet.
  */
-final class NodeWiring {
+public final class NodeWiring {
   private static final String TYPE_NUMBERS = "type-numbers.txt";
   private static final String SPLITTER = "splitter";
   private static final Duration WEIGHING_PERIOD = Duration.ofSeconds(2);
@@ -70,24 +70,26 @@ final class NodeWiring {
     this.node = node;
   }
 
+  /** All that a node's machines serve, but for those of its clients' connections. */
+  public static List<Interface<?>> interfaces() {
+    return Stream.of(
+            Replication.INTERFACES,
+            TableReplica.INTERFACES,
+            Participant.INTERFACES,
+            Reconciler.INTERFACES,
+            RecoveryPointFetcher.INTERFACES,
+            Coordinator.INTERFACES,
+            NodeAgent.INTERFACES,
+            ReplicaSupervisor.INTERFACES,
+            PlacementDirectory.INTERFACES,
+            AutoSplitter.INTERFACES,
+            List.<Interface<?>>of(Witness.STORE))
+        .flatMap(List::stream)
+        .toList();
+  }
+
   static Codec codec() {
-    return Codec.of(
-        Stream.of(
-                Replication.INTERFACES,
-                TableReplica.INTERFACES,
-                Participant.INTERFACES,
-                Reconciler.INTERFACES,
-                RecoveryPointFetcher.INTERFACES,
-                Coordinator.INTERFACES,
-                NodeAgent.INTERFACES,
-                ReplicaSupervisor.INTERFACES,
-                PlacementDirectory.INTERFACES,
-                AutoSplitter.INTERFACES,
-                List.<Interface<?>>of(Witness.STORE))
-            .flatMap(List::stream)
-            .toList(),
-        storedTypes(),
-        typeTable());
+    return Codec.of(interfaces(), storedTypes(), typeTable());
   }
 
   /** The types of the rows in a data folder, and of the witness's records. */
@@ -124,62 +126,59 @@ final class NodeWiring {
     var participant =
         dev.piecewise.store.participant.ParticipantSettings.production(config.retention());
     var coordinator = CoordinatorSettings.production().withRetention(config.retention());
-    return List.of(
-        bind(
-                Replication.INTERFACES,
-                self -> {
-                  int group = ReplicaGroup.idOf(self.name());
-                  return new Replica(log.staggered(group), place.getAsLong(), group);
-                })
-            .drawingOn(
-                Map.of(
-                    Replication.KEPT_LOG, memory.keptLog, Replication.REPLAY_MEMORY, memory.replay))
-            .storing(StorageKind.SHARED_LOG)
-            .placedWith("shard"),
-        bind(TableReplica.INTERFACES, _ -> new TableReplica(table))
-            .drawingOn(
-                Map.of(TableReplica.UNSAVED, memory.unsaved, TableReplica.CHUNKS, memory.chunks))
-            .storing(StorageKind.ROCKS_DB)
-            .placedWith("shard"),
-        bind(
-                Participant.INTERFACES,
-                self -> new Participant(map, Integer.parseInt(self.name()), participant))
-            .drawingOn(Map.of(Participant.MEMORY, memory.shards))
-            .placedWith("shard"),
-        bind(RecoveryPointFetcher.INTERFACES, _ -> new RecoveryPointFetcher()),
-        bind(Coordinator.INTERFACES, _ -> new Coordinator(map, coordinator))
-            .drawingOn(
-                Map.of(
-                    Coordinator.REQUEST_MEMORY,
-                    memory.requests,
-                    Coordinator.RESULT_MEMORY,
-                    memory.results))
-            .countingMail(
-                memory.shards,
-                mail ->
-                    switch (mail) {
-                      case Shard.Voted voted -> voted.vote().resultBytes();
-                      case Shard.VotedWithPosition(var voted, _) -> voted.vote().resultBytes();
-                      default -> 0;
-                    }),
-        bind(
-                NodeAgent.INTERFACES,
-                _ -> new NodeAgent(hostSetting(place.getAsLong(), tables.get()), placement))
-            .storing(StorageKind.SHARED_LOG),
-        bind(List.of(Witness.STORE), _ -> witnessStore.get()),
-        bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
-        bind(
-                PlacementDirectory.INTERFACES,
-                _ ->
-                    new PlacementDirectory(
-                        config.foundingChart().withFoundingWitness(witness), placement))
-            .placedWith("shard"),
-        bind(
-            AutoSplitter.INTERFACES,
-            self ->
-                self.name().equals(SPLITTER)
-                    ? new AutoSplitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
-                    : new AddressBook(config.nodes().size(), configSource, membership)));
+    List<MachineBinding> bindings =
+        List.of(
+            MachineBinding.of(Replication.blueprint(log::staggered, place))
+                .drawingOn(
+                    Map.of(
+                        Replication.KEPT_LOG,
+                        memory.keptLog,
+                        Replication.REPLAY_MEMORY,
+                        memory.replay))
+                .storing(StorageKind.SHARED_LOG)
+                .placedWith("shard"),
+            MachineBinding.of(TableReplica.blueprint(table))
+                .drawingOn(
+                    Map.of(
+                        TableReplica.UNSAVED, memory.unsaved, TableReplica.CHUNKS, memory.chunks))
+                .storing(StorageKind.ROCKS_DB)
+                .placedWith("shard"),
+            MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
+                .drawingOn(Map.of(Participant.MEMORY, memory.shards))
+                .placedWith("shard"),
+            MachineBinding.of(RecoveryPointFetcher.blueprint()),
+            MachineBinding.of(Coordinator.blueprint(map, coordinator))
+                .drawingOn(
+                    Map.of(
+                        Coordinator.REQUEST_MEMORY,
+                        memory.requests,
+                        Coordinator.RESULT_MEMORY,
+                        memory.results))
+                .countingMail(
+                    memory.shards,
+                    mail -> mail instanceof Shard.Voted voted ? voted.vote().resultBytes() : 0),
+            bind(
+                    NodeAgent.INTERFACES,
+                    _ -> new NodeAgent(hostSetting(place.getAsLong(), tables.get()), placement))
+                .storing(StorageKind.SHARED_LOG),
+            bind(List.of(Witness.STORE), _ -> witnessStore.get()),
+            bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
+            bind(
+                    PlacementDirectory.INTERFACES,
+                    _ ->
+                        new PlacementDirectory(
+                            config.foundingChart().withFoundingWitness(witness), placement))
+                .placedWith("shard"),
+            bind(
+                AutoSplitter.INTERFACES,
+                self ->
+                    self.name().equals(SPLITTER)
+                        ? new AutoSplitter(config.tuning().splitAtKeys(), WEIGHING_PERIOD)
+                        : new AddressBook(config.nodes().size(), configSource, membership)));
+    Require.that(
+        bindings.stream().allMatch(it -> interfaces().containsAll(it.faces())),
+        "interfaces() lists all that a node serves");
+    return bindings;
   }
 
   long clientMemoryBytes() {
@@ -205,8 +204,7 @@ final class NodeWiring {
 
   private static MachineBinding bind(
       List<Interface<?>> faces, Function<Ref<?>, Machine<?>> factory) {
-    return MachineBinding.of(
-        factory, faces.getFirst(), faces.stream().skip(1).toArray(Interface<?>[]::new));
+    return MachineBinding.of(new Blueprint(faces, factory));
   }
 
   /** One for each event loop, so that a client's requests reach theirs without changing threads. */
@@ -220,7 +218,7 @@ final class NodeWiring {
   List<Ref<?>> machines() {
     var machines = new ArrayList<Ref<?>>(coordinators());
     machines.addAll(watchers());
-    machines.add(RecoveryPointCheck.NOTARY.at(node));
+    machines.add(RecoveryPointCheck.FETCHER.at(node, RecoveryPointFetcher.NAME));
     machines.add(Witness.STORE.at(node));
     machines.add(DirectoryProtocol.HOST.at(node));
     return machines;

@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.Table;
@@ -142,6 +143,8 @@ public record RecordingPlan(String shards, String folder, Integer limitMib) {
     return message instanceof Shard.Request
         || message instanceof Shard.Reply
         || message instanceof PeerShard.Message
+        || message instanceof RecoveryPointCheck.Question
+        || message instanceof RecoveryPointCheck.Answer
         || message instanceof Resharding.Order
         || message instanceof Resharding.Report
         || message instanceof Table.BecameLeader

@@ -31,10 +31,7 @@ public final class RealTablePieces {
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
-    Piece piece =
-        Piece.real("table")
-            .bind(
-                _ -> new TableReplica(settings), Table.REPLICA, Log.CLIENT, SnapshotTransfer.PEER);
+    Piece piece = Piece.real("table").bind(TableReplica.blueprint(settings));
     for (int node : nodes) {
       piece = piece.start(Table.REPLICA.at(node, name));
     }

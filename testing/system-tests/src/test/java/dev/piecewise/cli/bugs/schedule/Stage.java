@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.model.AnyLogClient.Demand;
 import dev.piecewise.store.contracts.log.model.LogPieces;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.shard.Resharding;
@@ -71,7 +72,9 @@ final class Stage {
     List<String> words = List.of(lines.getFirst().split(" +"));
     Check check =
         switch (words.get(1)) {
-          case "log" -> log(words.size() > 2 ? numbers(words.get(2)) : List.of(0, 1, 2));
+          case "directory-log" ->
+              log(ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), List.of(0, 1, 2));
+          case "log" -> log("0", words.size() > 2 ? numbers(words.get(2)) : List.of(0, 1, 2));
           case "store" -> store(String.join("\n", lines));
           case "cluster" -> cluster(lines);
           default -> throw new Schedule.Astray("there is no such stage");
@@ -84,14 +87,16 @@ final class Stage {
   }
 
   /** A group on nodes 0, 1 and 2, which can be asked to change to some other members. */
-  private static Check log(List<Integer> wanted) {
+  private static Check log(String name, List<Integer> wanted) {
     List<Integer> founders = List.of(0, 1, 2);
     List<Integer> spares = wanted.stream().filter(node -> !founders.contains(node)).toList();
     List<Integer> nodes = Stream.concat(founders.stream(), spares.stream()).toList();
     Demand demand = new Demand(PLENTY, PLENTY, PLENTY).changing(List.of(wanted));
     return Check.named("log")
-        .of(LogPieces.promising(RaftPieces.real("", founders, spares, LOG)))
-        .within(LogPieces.anyClient("", nodes, demand));
+        .of(
+            LogPieces.promising(
+                RaftPieces.ownedForAnyClient(RaftPieces.replicas(name, founders, spares, LOG))))
+        .within(LogPieces.anyClient(name, nodes, demand));
   }
 
   /** Everything from the connection to the log, which must look like one serial Redis. */

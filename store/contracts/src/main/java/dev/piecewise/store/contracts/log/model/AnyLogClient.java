@@ -13,6 +13,9 @@ import java.util.TreeMap;
 /**
  * The clients of all the replicas of one log, doing whatever the contract allows. They are one
  * model so that they share a budget, and so that one can copy only what another really has.
+ *
+ * <p>Each also lists its replica as it starts, in the owner's place. A listing that came at any
+ * time would multiply the states.
  */
 public final class AnyLogClient implements SharedModel<Log.Notice> {
   /**
@@ -144,7 +147,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
           context.send(context.self(Log.REPLICA), new Log.Applied(position));
         }
       }
-      case Log.BecameLeader(long reign) -> client.reign = reign;
+      case Log.BecameLeader(long reign, _) -> client.reign = reign;
       case Log.BecameFollower _ -> {
         client.reign = 0;
         client.unapplied = 0;
@@ -155,7 +158,7 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
       case Log.LeadershipConfirmed(_, long id) -> client.confirmed = id;
       case Log.Closing _ -> throw new UnexpectedInput("a log closes only when it is retired");
       case Log.SkipTo _ -> throw new UnexpectedInput("a log skips only when it is forced to");
-      case Log.LeadershipStart _ -> {}
+
       case Log.FetchSnapshot fetchSnapshot -> client.fetchSnapshot = fetchSnapshot;
       case Log.MembersChanged(_, var members, _) -> {
         if (members.equals(client.wanted)) {
@@ -261,6 +264,9 @@ public final class AnyLogClient implements SharedModel<Log.Notice> {
 
   private void open(int node, long position, ModelContext context) {
     Client client = clients.get(node);
+    if (!client.started) {
+      ask(node, SoleLogOwner.LISTING, context);
+    }
     client.started = true;
     client.rolledBack = false;
     client.fetchSnapshot = null;

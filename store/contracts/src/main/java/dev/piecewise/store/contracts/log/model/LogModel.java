@@ -11,9 +11,13 @@ import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -58,6 +62,12 @@ public final class LogModel implements SharedModel<Log.Request> {
 
   /** The highest position that any client holds durably, so that a replica may have forgotten. */
   private long saved;
+
+  /** By shard, the latest position on which a committed command depends. */
+  private final TreeMap<Integer, LogDependency> dependencies = new TreeMap<>();
+
+  /** Names the latest recovery point. A damaged disk leads to a new one. */
+  private long restarts;
 
   /** A log whose founders are {@code members}, with {@code spares} that may be asked to join. */
   public LogModel(String name, List<Integer> members, List<Integer> spares) {
@@ -194,7 +204,26 @@ public final class LogModel implements SharedModel<Log.Request> {
     fresh.gone = crash == Crash.FOR_GOOD;
     replicas.put(node, fresh);
     begun = true;
+    restarts += crash.damagesDisk() ? 1 : 0;
     leave(node);
+  }
+
+  /**
+   * Terms and the names of recovery points are the real log's own, and {@link LogSafetyMonitor}
+   * judges a leader's dependencies. What the owner tells a replica only lets an election go on.
+   */
+  @Override
+  public Optional<Object> abstractionOf(Object message) {
+    return switch (message) {
+      case Log.BecameLeader(long reign, LeadershipStart(LogDependency start, _, _)) ->
+          Optional.of(
+              new Log.BecameLeader(
+                  reign,
+                  new LeadershipStart(
+                      LogDependency.startOf(start.shard()).after(start.position()))));
+      case Log.ListedInTopology _, Log.DependencyMessage _ -> Optional.empty();
+      default -> Optional.of(message);
+    };
   }
 
   @Override
@@ -259,6 +288,9 @@ public final class LogModel implements SharedModel<Log.Request> {
   private void apply(ModelReplica replica, ModelContext context) {
     if (replica.applied == length) {
       committed.put(++length, proposed.removeFirst());
+      if (committed.get(length) instanceof Log.HasDependencies command) {
+        command.cited().forEach(it -> dependencies.merge(it.shard(), it, LogDependency::orLater));
+      }
     }
     Object command = committed.get(replica.applied + 1);
     replica.advanceTo(replica.applied + 1);
@@ -294,7 +326,9 @@ public final class LogModel implements SharedModel<Log.Request> {
   private void announce(ModelReplica replica, ModelContext context) {
     replica.leading = true;
     replica.hint = NOBODY;
-    tell(replica, new Log.BecameLeader(++replica.reigns), context);
+    var position = new LogDependency(ReplicaGroup.idOf(name), 0, restarts, 0, replica.applied);
+    var start = new LeadershipStart(position, List.copyOf(dependencies.values()), 0);
+    tell(replica, new Log.BecameLeader(++replica.reigns, start), context);
   }
 
   private void offerAnswers(ModelReplica replica, Actions actions) {

@@ -27,6 +27,17 @@ public final class LogPieces {
         .share(() -> new AnyLogClient(name, nodes, demand), addresses(Log.CLIENT, name, nodes));
   }
 
+  /**
+   * Stands in for placement at these replicas.
+   *
+   * @param lists false if their client is {@link #anyClient}
+   */
+  public static Piece owners(List<Ref<Log.Request>> replicas, boolean lists) {
+    return Piece.model("log owner")
+        .bind(_ -> lists ? new SoleLogOwner.Listing() : new SoleLogOwner(), Log.OWNER)
+        .start(replicas.stream().map(it -> it.as(Log.OWNER)).toArray(Ref<?>[]::new));
+  }
+
   /** One log, real or not, watched for its promises. */
   public static Piece promising(Piece log) {
     return log.watchedBy("the log's promises", LogSafetyMonitor::new);

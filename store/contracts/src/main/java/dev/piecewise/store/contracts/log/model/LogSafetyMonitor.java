@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.log.model;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class LogSafetyMonitor implements Monitor {
   private void onNotice(Stream stream, Log.Notice notice) {
     switch (notice) {
       case Log.Apply(long position, Object command) -> onApply(stream, position, command);
-      case Log.BecameLeader(long reign) -> stream.reign = reign;
+      case Log.BecameLeader(long reign, LeadershipStart start) -> onLeading(stream, reign, start);
       case Log.BecameFollower _ -> {
         stream.reign = 0;
         stream.proposed.clear();
@@ -60,11 +61,20 @@ public final class LogSafetyMonitor implements Monitor {
       }
       case Log.LeadershipConfirmed(_, long id) ->
           Require.that(id < stream.firstStale, "a confirmed reign has missed no command");
-      case Log.FetchSnapshot _,
-          Log.SkipTo _,
-          Log.MembersChanged _,
-          Log.Closing _,
-          Log.LeadershipStart _ -> {}
+      case Log.FetchSnapshot _, Log.SkipTo _, Log.MembersChanged _, Log.Closing _ -> {}
+    }
+  }
+
+  private void onLeading(Stream stream, long reign, LeadershipStart start) {
+    stream.reign = reign;
+    Require.that(
+        start.position().position() == stream.applied, "a leader starts where its client is");
+    for (Object command : order.subList(0, (int) Math.min(stream.applied, order.size()))) {
+      if (command instanceof Log.HasDependencies dependent) {
+        Require.that(
+            dependent.cited().stream().allMatch(it -> it.isImpliedBy(start.dependencies())),
+            "a leader knows all that its log depends on");
+      }
     }
   }
 

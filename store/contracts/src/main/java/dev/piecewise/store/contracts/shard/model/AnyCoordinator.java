@@ -5,12 +5,14 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -51,6 +53,12 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
     boolean withdrawn;
     boolean answered;
     VoteKind voteKind;
+
+    /**
+     * The recovery point of the first copy of its vote, or null. A shard only passes the rest of a
+     * position on, and to keep it would multiply the states.
+     */
+    LogDependency position;
 
     Call(AttemptId attemptId, ShardWorkItem.Routed routed, List<Call> parts) {
       this.parts = parts;
@@ -106,10 +114,10 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   @Override
   public void receive(Shard.Reply reply, Context context) {
     switch (reply) {
-      case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), VoteKind.of(voted.vote()));
+      case Shard.Voted voted -> heard(voted.attempt(), voted.slot(), voted);
       case Shard.Forgotten forgotten -> heard(forgotten.attempt(), forgotten.slot(), null);
       case Shard.Keys keys -> heard(keys.attempt(), null, null);
-      case Shard.VotedWithPosition it -> receive(it.voted(), context);
+
       case Shard.Counted counted -> heard(counted.attempt(), null, null);
       case Shard.Rerouted(ShardMap.Range route) -> map = map.with(route);
       case Shard.Hint _ -> {}
@@ -155,7 +163,14 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
 
   private void decide(Call call, Context context) {
     call.decisions++;
-    send(call, new Shard.Decide(call.attemptId, allSay(call.parts, VoteKind.YES)), context);
+    List<LogDependency> dependencies =
+        mayWrite(call.parts)
+            ? call.parts.stream().map(it -> it.position).filter(Objects::nonNull).toList()
+            : List.of();
+    send(
+        call,
+        new Shard.Decide(call.attemptId, allSay(call.parts, VoteKind.YES), dependencies),
+        context);
   }
 
   private void send(Call call, Shard.Request request, Context context) {
@@ -163,11 +178,16 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
     context.send(Shard.at(context.choose(owner.nodes()), owner.shard()), request);
   }
 
-  private void heard(AttemptId attemptId, Integer slot, VoteKind voteKind) {
+  private void heard(AttemptId attemptId, Integer slot, Shard.Voted voted) {
     for (Call call : calls) {
       if (call.attemptId.equals(attemptId) && (slot == null || slot == call.routed.slot())) {
         call.answered = true;
-        call.voteKind = voteKind == null ? call.voteKind : voteKind;
+        if (voted != null) {
+          call.voteKind = VoteKind.of(voted.vote());
+          if (call.position == null && call.parts.size() > 1) {
+            call.position = voted.position().origin();
+          }
+        }
       }
     }
   }
@@ -199,8 +219,11 @@ public final class AnyCoordinator implements Machine<Shard.Reply>, Spontaneous {
   }
 
   private static boolean cannotWrite(List<Call> parts) {
-    return parts.stream().anyMatch(part -> part.voteKind == VoteKind.DECLINED)
-        || parts.stream().noneMatch(it -> ((Shard.Prepare) it.routed.request()).part().mayWrite());
+    return parts.stream().anyMatch(part -> part.voteKind == VoteKind.DECLINED) || !mayWrite(parts);
+  }
+
+  private static boolean mayWrite(List<Call> parts) {
+    return parts.stream().anyMatch(it -> ((Shard.Prepare) it.routed.request()).part().mayWrite());
   }
 
   private static boolean allSay(List<Call> parts, VoteKind voteKind) {

@@ -21,9 +21,9 @@ final class CommitObserver {
     switch (event) {
       case Event.Delivered(var _, Shard.Prepare prepare) ->
           prepares.computeIfAbsent(prepare.attempt(), _ -> new HashSet<>()).add(prepare);
-      case Event.Sent(var _, Shard.Voted(var attemptId, int slot, Vote.Yes _), var _) ->
+      case Event.Sent(var _, Shard.Voted(var attemptId, int slot, Vote.Yes _, _), var _) ->
           saidYes(attemptId, slot);
-      case Event.Sent(var _, PeerShard.VoteReport(var attemptId, int slot, var voteKind), var _)
+      case Event.Sent(var _, PeerShard.VoteReport(var attemptId, int slot, var voteKind, _), var _)
           when voteKind == PeerShard.VoteKind.YES ->
           saidYes(attemptId, slot);
       default -> {}

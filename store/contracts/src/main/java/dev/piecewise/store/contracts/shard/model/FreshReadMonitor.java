@@ -38,7 +38,7 @@ public final class FreshReadMonitor implements Monitor {
               Shard.Read(var attemptId, Subtransaction(var _, List<Op> ops), var _))
           when !ops.isEmpty() && ops.getFirst() instanceof Op.Version(Bytes key) ->
           leastVersions.computeIfAbsent(attemptId, _ -> leastVersion(key));
-      case Event.Sent(var _, Shard.Voted(var attemptId, int _, Vote.Yes(var results)), var _)
+      case Event.Sent(var _, Shard.Voted(var attemptId, int _, Vote.Yes(var results), _), var _)
           when leastVersions.containsKey(attemptId) ->
           Require.that(
               ((OpResult.Count) results.getFirst()).number() >= leastVersions.get(attemptId),

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -117,21 +118,24 @@ final class ModelQueries {
     for (AttemptId name : actions.among(AttemptId.class, open.keySet())) {
       Query query = open.get(name);
       if (query.request instanceof Shard.Read read) {
-        offerRead(actions, read, query.answers);
+        offerRead(actions, read, query.answers, splitLineage);
       } else {
         offerSurvey(actions, name, splitLineage, shardContents);
       }
     }
   }
 
-  private void offerRead(Actions actions, Shard.Read read, List<Vote> answers) {
+  private void offerRead(
+      Actions actions, Shard.Read read, List<Vote> answers, SplitLineage splitLineage) {
     AttemptId name = read.attempt();
-    Function<Vote, Shard.Reply> voted = vote -> new Shard.Voted(name, read.part().slot(), vote);
+    int slot = read.part().slot();
+    BiFunction<Vote, Context, Shard.Reply> voted =
+        (vote, it) -> new Shard.Voted(name, slot, vote, splitLineage.anyPosition(slot, it));
     if (!answers.isEmpty()) {
-      actions.will("answer " + name, it -> answer(name, voted.apply(it.choose(answers)), it));
+      actions.will("answer " + name, it -> answer(name, voted.apply(it.choose(answers), it), it));
     }
     actions.mishap(
-        "be too busy for " + name, it -> answer(name, voted.apply(Vote.Refused.BUSY), it));
+        "be too busy for " + name, it -> answer(name, voted.apply(Vote.Refused.BUSY, it), it));
   }
 
   /** A survey covers the slots of whichever shard owned its slot when it was taken. */

@@ -56,6 +56,10 @@ final class ModelRoutes {
     entry(shard).nodes.addAll(nodes);
   }
 
+  List<Integer> shards() {
+    return List.copyOf(shards.keySet());
+  }
+
   List<Integer> nodesOf(int shard) {
     return List.copyOf(shards.get(shard).nodes);
   }

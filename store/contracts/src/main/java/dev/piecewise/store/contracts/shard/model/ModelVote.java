@@ -3,6 +3,7 @@ package dev.piecewise.store.contracts.shard.model;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
@@ -72,14 +73,15 @@ final class ModelVote {
   void tell(Ref<?> asker, SplitLineage splitLineage, ModelContext context) {
     vote = vote == null ? Vote.Refused.CONFLICT : vote;
     askers.put(asker, false);
+    LogDependency position = splitLineage.anyPosition(slot, context);
     if (asker.face().equals(PeerShard.SHARD)) {
-      var voteReport = new PeerShard.VoteReport(attemptId, slot, VoteKind.of(vote));
+      var voteReport = new PeerShard.VoteReport(attemptId, slot, VoteKind.of(vote), position);
       splitLineage.send(asker.as(PeerShard.SHARD), voteReport, context);
     } else {
       boolean busy = vote instanceof Vote.Refused && context.chooseBoolean();
       context.send(
           asker.as(Shard.CLIENT),
-          new Shard.Voted(attemptId, slot, busy ? Vote.Refused.BUSY : vote));
+          new Shard.Voted(attemptId, slot, busy ? Vote.Refused.BUSY : vote, position));
     }
   }
 

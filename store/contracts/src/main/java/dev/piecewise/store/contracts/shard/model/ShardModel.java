@@ -10,12 +10,13 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
-import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -83,6 +84,7 @@ public final class ShardModel implements SharedModel<Object> {
   private final ModelWatermarks modelWatermarks = new ModelWatermarks();
   private final ModelDecidedRanges modelDecidedRanges = new ModelDecidedRanges();
   private final ModelHints modelHints = new ModelHints();
+  private final ModelRecoveryPoints modelRecoveryPoints = new ModelRecoveryPoints();
   private final ShardContents shardContents;
   private final List<InitialShardState> pasts = new ArrayList<>();
 
@@ -127,6 +129,16 @@ public final class ShardModel implements SharedModel<Object> {
               modelVote.vote,
               modelVote.vote instanceof Vote.Yes));
     }
+  }
+
+  /** Lets it ask other shards for their recovery points. Only before any input. */
+  void askForRecoveryPoints() {
+    modelRecoveryPoints.asks = true;
+  }
+
+  /** The name of the step in which a shard answers a fetcher. */
+  public static String answering(Ref<?> fetcher, int shard) {
+    return ModelRecoveryPoints.answering(fetcher, shard);
   }
 
   public int ownerOf(int slot) {
@@ -189,6 +201,34 @@ public final class ShardModel implements SharedModel<Object> {
   @Override
   public void crashed(int node, Crash crash) {}
 
+  /**
+   * It has no log, so it says only whose log a position is in. {@code LogPositionMonitor} judges
+   * the rest, on real logs. The numbers of questions are a fetcher's own.
+   */
+  @Override
+  public Optional<Object> abstractionOf(Object message) {
+    return Optional.ofNullable(
+        switch (message) {
+          case Shard.Voted(var attemptId, int slot, var vote, var position) ->
+              new Shard.Voted(attemptId, slot, vote, logOf(position));
+          case PeerShard.VoteReport(var attemptId, int slot, var kind, var position) ->
+              new PeerShard.VoteReport(attemptId, slot, kind, logOf(position));
+          case Shard.Decide(var attemptId, boolean commit, var dependencies) ->
+              new Shard.Decide(
+                  attemptId, commit, dependencies.stream().map(ShardModel::logOf).toList());
+          case RecoveryPointCheck.Question question ->
+              new RecoveryPointCheck.Question(0, 0, question.fetcher());
+          case RecoveryPointCheck.Answer answer ->
+              new RecoveryPointCheck.Answer(0, 0, logOf(answer.origin()));
+          case RecoveryPointCheck.Request _, RecoveryPointCheck.Verified _ -> null;
+          default -> message;
+        });
+  }
+
+  private static LogDependency logOf(LogDependency position) {
+    return LogDependency.startOf(position.shard());
+  }
+
   @Override
   public void receive(Object message, Context context) {
     ModelShard modelShard = splitLineage.at(context.self());
@@ -196,6 +236,9 @@ public final class ShardModel implements SharedModel<Object> {
       case Shard.Request request -> take(request, modelShard, context.self().node());
       case PeerShard.Message fromFellow -> take(fromFellow, modelShard);
       case Resharding.Order order -> splitLineage.take(order, modelShard);
+      case RecoveryPointCheck.Question question ->
+          modelRecoveryPoints.take(question, modelShard.shard);
+      case RecoveryPointCheck.Answer _ -> {}
       default -> Require.ofSender(false, "a shard is sent only its own messages");
     }
   }
@@ -221,8 +264,16 @@ public final class ShardModel implements SharedModel<Object> {
       }
       case Shard.Withdraw(AttemptId attemptId, int slot, Ref<Shard.Reply> client) ->
           ask(modelShard, attemptId, slot, client).challenged |= modelShard.owns(slot);
-      case Shard.Decide(AttemptId attemptId, boolean commit) ->
-          undecided(attemptId).forEach(modelVote -> decide(modelVote, commit));
+      case Shard.Decide(AttemptId attemptId, boolean commit, var dependencies) -> {
+        for (ModelVote modelVote : undecided(attemptId)) {
+          Require.ofSender(
+              !commit
+                  || !modelVote.prepare.part().mayWrite()
+                  || dependencies.size() == modelVote.prepare.slots().size(),
+              "a commit that writes has the position of every vote");
+          decide(modelVote, commit);
+        }
+      }
       case Shard.Read read -> {
         modelQueries.add(read, serves(modelShard, read.part().slots(), read.client()));
         modelQueries.lookFor(read.attempt(), this::certainVote);
@@ -236,8 +287,7 @@ public final class ShardModel implements SharedModel<Object> {
               modelShard, scan.attempt(), scan, ScanCursors.slotOf(scan.cursor()), scan.client());
       case Shard.Count count ->
           survey(modelShard, count.attempt(), count, count.slot(), count.client());
-      case Shard.DecideWithDependencies _ ->
-          throw new UnexpectedInput("the model gives no place to cite");
+
       case Shard.Probe(var client) ->
           modelHints.owe(client, new Shard.Leader(modelShard.shard, node, node));
     }
@@ -247,7 +297,7 @@ public final class ShardModel implements SharedModel<Object> {
     switch (message) {
       case PeerShard.QueryVote(var attemptId, int slot, boolean insists, var asker) ->
           ask(modelShard, attemptId, slot, asker).challenged |= insists && modelShard.owns(slot);
-      case PeerShard.VoteReport(AttemptId attemptId, int slot, VoteKind voteKind) -> {
+      case PeerShard.VoteReport(AttemptId attemptId, int slot, VoteKind voteKind, _) -> {
         for (ModelVote modelVote : undecided(attemptId)) {
           if (modelVote.hear(slot, voteKind)) {
             decide(modelVote, modelVote.fellows.values().stream().allMatch(VoteKind.YES::equals));
@@ -258,8 +308,7 @@ public final class ShardModel implements SharedModel<Object> {
         take(queryVote, modelShard);
         ballot(new SubtransactionId(queryVote.attempt(), queryVote.slot())).appealed = slots;
       }
-      case PeerShard.VoteReportWithPosition _ ->
-          throw new UnexpectedInput("the model gives no place to cite");
+
       case PeerShard.QueryDecidedRange queryDecidedRange -> {
         serves(modelShard, IntStream.of(queryDecidedRange.slot()), queryDecidedRange.asker());
         modelWatermarks.saw(queryDecidedRange.below());
@@ -299,6 +348,7 @@ public final class ShardModel implements SharedModel<Object> {
       modelDecidedRanges.offer(actions, splitLineage, modelWatermarks, held.keySet());
     }
     modelHints.offer(actions, splitLineage, modelWatermarks.marks());
+    modelRecoveryPoints.offer(actions, splitLineage);
     splitLineage.offer(actions);
     offerAging(actions);
   }

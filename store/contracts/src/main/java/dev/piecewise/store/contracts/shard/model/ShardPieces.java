@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -16,23 +17,42 @@ import java.util.function.Supplier;
 
 /** The pieces that checks of shards, and of their coordinators, are put together from. */
 public final class ShardPieces {
-  /** What a shard's model is made from, and so the real shard that it stands for. */
+  /**
+   * What a shard's model is made from, and so the real shard that it stands for.
+   *
+   * @param asksPeers whether it may ask other shards for their recovery points. Only a check with a
+   *     real shard can tell
+   */
   public record Recipe(
       ShardMap map,
       int shard,
       List<ShardMap.Owner> descendants,
       Map<Bytes, VersionedValue> cells,
-      ShardModel.Aging aging)
+      ShardModel.Aging aging,
+      boolean asksPeers)
       implements Supplier<ShardModel> {
+    public Recipe(
+        ShardMap map,
+        int shard,
+        List<ShardMap.Owner> descendants,
+        Map<Bytes, VersionedValue> cells,
+        ShardModel.Aging aging) {
+      this(map, shard, descendants, cells, aging, false);
+    }
+
     @Override
     public ShardModel get() {
-      return new ShardModel(map, shard, cells, aging);
+      var model = new ShardModel(map, shard, cells, aging);
+      if (asksPeers) {
+        model.askForRecoveryPoints();
+      }
+      return model;
     }
 
     /** The compiler's would print the cells in the JVM's order. */
     @Override
     public String toString() {
-      return "Recipe" + List.of(map, shard, descendants, new TreeMap<>(cells), aging);
+      return "Recipe" + List.of(map, shard, descendants, new TreeMap<>(cells), aging, asksPeers);
     }
   }
 
@@ -51,18 +71,23 @@ public final class ShardPieces {
       List<ShardMap.Owner> descendants,
       Map<Bytes, VersionedValue> cells,
       ShardModel.Aging aging) {
-    var members = new ArrayList<>(descendants);
-    members.addFirst(map.rangesOf(shard).getFirst().owner());
+    return model(new Recipe(map, shard, descendants, cells, aging));
+  }
+
+  public static Piece model(Recipe recipe) {
+    var members = new ArrayList<>(recipe.descendants());
+    members.addFirst(recipe.map().rangesOf(recipe.shard()).getFirst().owner());
     var addresses = new ArrayList<Ref<?>>();
     for (ShardMap.Owner member : members) {
       for (int node : member.nodes()) {
         addresses.add(Shard.at(node, member.shard()));
         addresses.add(PeerShard.at(node, member.shard()));
         addresses.add(Resharding.at(node, member.shard()));
+        addresses.add(RecoveryPointCheck.at(node, member.shard()));
+        addresses.add(RecoveryPointCheck.FETCHER.at(node, member.name()));
       }
     }
-    return Piece.model("shard model")
-        .share(new Recipe(map, shard, descendants, cells, aging), addresses);
+    return Piece.model("shard model").share(recipe, addresses);
   }
 
   /** Stands in for every shard of a map, while time stands still. */

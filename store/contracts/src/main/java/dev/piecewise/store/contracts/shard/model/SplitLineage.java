@@ -5,6 +5,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -66,6 +67,20 @@ final class SplitLineage {
   List<ModelShard> among(Actions actions) {
     Collection<Integer> shards = actions.among(Integer.class, members.keySet());
     return shards.isEmpty() ? List.of() : shards.stream().map(members::get).toList();
+  }
+
+  List<Integer> members() {
+    return List.copyOf(members.keySet());
+  }
+
+  /** A position in the log of any member that has ever owned the slot. */
+  LogDependency anyPosition(int slot, Context context) {
+    List<Integer> owners =
+        members.values().stream()
+            .filter(member -> member.spans.stream().anyMatch(span -> span.contains(slot)))
+            .map(member -> member.shard)
+            .toList();
+    return LogDependency.startOf(context.choose(owners));
   }
 
   /** The members that own slots. */
@@ -137,10 +152,14 @@ final class SplitLineage {
   <M> void send(Ref<M> to, M message, ModelContext context) {
     boolean within =
         to.face().equals(PeerShard.SHARD) && members.containsKey(Integer.parseInt(to.name()));
-    if (!within) {
+    if (within) {
+      sendRemotely(to, message, context);
+    } else {
       context.send(to, message);
-      return;
     }
+  }
+
+  <M> void sendRemotely(Ref<M> to, M message, ModelContext context) {
     members.keySet().stream()
         .flatMap(shard -> modelRoutes.nodesOf(shard).stream().map(node -> Shard.at(node, shard)))
         .filter(address -> address.node() != to.node())

@@ -27,14 +27,17 @@ public final class VoteAgreementMonitor implements Monitor {
     switch (event) {
       case Event.Delivered(var _, Shard.Read read) -> reads.add(read.attempt());
       case Event.Delivered(var _, Shard.Expire(var lookup)) -> reads.add(lookup.attempt());
-      case Event.Sent(var _, Shard.Voted(var attemptId, int slot, var vote), var _)
+      case Event.Sent(var _, Shard.Voted(var attemptId, int slot, var vote, _), var _)
           when !reads.contains(attemptId) -> {
         said(stances, new SubtransactionId(attemptId, slot), VoteKind.of(vote));
         if (!(vote instanceof Vote.Refused)) {
           said(votes, new SubtransactionId(attemptId, slot), vote);
         }
       }
-      case Event.Sent(var _, PeerShard.VoteReport(var attemptId, int slot, var voteKind), var _) ->
+      case Event.Sent(
+              var _,
+              PeerShard.VoteReport(var attemptId, int slot, var voteKind, _),
+              var _) ->
           said(stances, new SubtransactionId(attemptId, slot), voteKind);
       default -> {}
     }

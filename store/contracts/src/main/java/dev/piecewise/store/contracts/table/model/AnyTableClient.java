@@ -84,7 +84,7 @@ public final class AnyTableClient implements SharedModel<Table.Reply> {
       case Table.Written written -> tenures.get(node).written = written.number();
       case Table.LeadershipConfirmed leadershipConfirmed ->
           tenures.get(node).confirmed = leadershipConfirmed.number();
-      case Table.LeadershipStart _ -> {}
+
       case Table.Torn _ -> throw new UnexpectedInput("a table is torn only by a forced restart");
       case Table.Rows _ -> tenures.get(node).openQueries--;
       case Table.MembersChanged _ -> tenures.get(node).changingMembers = false;

@@ -61,7 +61,7 @@ final class ModelLeadership {
           keepIf(isNewest(), confirms, confirmLeadership);
       case Table.Query query -> keepIf(standing != Standing.FALSE_START, queries, query);
       case Table.ChangeMembers latest -> change = latest;
-      case Table.KeepLeadership _, Table.DependOn _ -> {}
+      case Table.KeepLeadership _ -> {}
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
     }
   }

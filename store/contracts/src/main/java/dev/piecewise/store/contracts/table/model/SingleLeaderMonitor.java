@@ -47,11 +47,7 @@ public final class SingleLeaderMonitor implements Monitor {
         case Table.Write write -> claim.timelyWrite = write.number();
         case Table.ConfirmLeadership confirmLeadership ->
             claim.timelyConfirm = confirmLeadership.number();
-        case Table.Query _,
-            Table.ChangeMembers _,
-            Table.KeepLeadership _,
-            Table.DependOn _,
-            Table.Closed _ -> {}
+        case Table.Query _, Table.ChangeMembers _, Table.KeepLeadership _, Table.Closed _ -> {}
       }
     }
   }
@@ -75,7 +71,7 @@ public final class SingleLeaderMonitor implements Monitor {
             "a superseded reign is not confirmed");
       }
       case Table.Rows rows -> answered(claim, rows.reign());
-      case Table.MembersChanged _, Table.Torn _, Table.LeadershipStart _, Table.Closing _ -> {}
+      case Table.MembersChanged _, Table.Torn _, Table.Closing _ -> {}
     }
   }
 

@@ -6,6 +6,9 @@ import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.log.LeadershipStart;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.ModelLeadership.Standing;
 import java.util.ArrayList;
@@ -40,6 +43,9 @@ public final class TableModel implements SharedModel<Table.Request> {
 
   /** Whether there has been a reign or a crash. Until then the first node is the one to lead. */
   private boolean begun;
+
+  /** Names the latest recovery point. A damaged disk or a rollback leads to a new one. */
+  private long restarts;
 
   public TableModel(String name, List<Integer> nodes, TableContents initial) {
     this.name = name;
@@ -88,6 +94,7 @@ public final class TableModel implements SharedModel<Table.Request> {
   public void rollBack(TableContents earlier, ModelContext step) {
     List.copyOf(reigns.keySet()).forEach(node -> follow(node, Table.NO_LEADER, step));
     leftContents = earlier;
+    restarts++;
     leftWrites.clear();
   }
 
@@ -104,12 +111,25 @@ public final class TableModel implements SharedModel<Table.Request> {
   @Override
   public void crashed(int node, Crash crash) {
     begun = true;
+    restarts += crash.damagesDisk() ? 1 : 0;
     endReign(node);
     if (crash == Crash.FOR_GOOD) {
       reignsBegun.remove(node);
     } else {
       reignsBegun.put(node, 0L);
     }
+  }
+
+  /**
+   * It has no log, so it says only whose log a leadership starts in. A table passes the rest on.
+   */
+  @Override
+  public Optional<Object> abstractionOf(Object message) {
+    return Optional.of(
+        message instanceof Table.BecameLeader(long reign, LeadershipStart(var position, _, _))
+            ? new Table.BecameLeader(
+                reign, new LeadershipStart(LogDependency.startOf(position.shard())))
+            : message);
   }
 
   @Override
@@ -157,7 +177,8 @@ public final class TableModel implements SharedModel<Table.Request> {
 
   private void begin(int node, ModelLeadership reign, ModelContext step) {
     reigns.put(node, reign);
-    send(node, new Table.BecameLeader(reignsBegun.merge(node, 1L, Long::sum)), step);
+    var start = new LeadershipStart(new LogDependency(ReplicaGroup.idOf(name), 0, restarts, 0, 0));
+    send(node, new Table.BecameLeader(reignsBegun.merge(node, 1L, Long::sum), start), step);
   }
 
   private void follow(int node, int hint, ModelContext step) {

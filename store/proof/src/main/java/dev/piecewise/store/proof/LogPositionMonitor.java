@@ -1,5 +1,6 @@
 package dev.piecewise.store.proof;
 
+import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.View;
@@ -24,8 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Holds each citation, as it is sent, against what the cited log has had applied. */
-final class CitedPlaces implements Monitor {
+/**
+ * Holds each position, as it is sent, to what its log has committed. No model can: they have no
+ * logs.
+ */
+final class LogPositionMonitor implements Monitor {
   private record Row(int shard, Bytes key) {}
 
   /** For each shard, how many commands are committed. */
@@ -40,13 +44,34 @@ final class CitedPlaces implements Monitor {
   private final Map<Integer, LogDependency> latest = new HashMap<>();
   private final Set<String> carriers = new HashSet<>();
 
-  boolean hasSeenOneIn(Class<?> carrier) {
-    return carriers.contains(carrier.getSimpleName());
+  /** Adds its rules to a check of the resharding cluster whose subject it watches. */
+  static Check addTo(Check check) {
+    Check judged =
+        check
+            .invariant(
+                "leaders have the recovery points of their positions",
+                LogPositionMonitor::leadersHaveTheRecoveryPoints)
+            .invariant("the term of a position has begun", LogPositionMonitor::termsHaveBegun);
+    for (Class<?> carrier :
+        List.of(
+            Shard.Voted.class,
+            Shard.Decide.class,
+            PeerShard.VoteReport.class,
+            SplitTransfer.SplitChunk.class,
+            SplitTransfer.ChunkAck.class,
+            TableBatch.class)) {
+      String name = carrier.getSimpleName();
+      judged =
+          judged.reaches(
+              "a position in a " + name,
+              view -> view.only(LogPositionMonitor.class).carriers.contains(name));
+    }
+    return judged;
   }
 
-  /** A leader of the cited term has the cited origin, as has every later one. */
-  static boolean leadersHaveTheOrigins(View view) {
-    return view.only(CitedPlaces.class).latest.values().stream()
+  /** A leader of a position's term has its recovery point, as has every later one. */
+  static boolean leadersHaveTheRecoveryPoints(View view) {
+    return view.only(LogPositionMonitor.class).latest.values().stream()
         .allMatch(
             place ->
                 replicasOf(place.shard(), view).stream()
@@ -57,7 +82,7 @@ final class CitedPlaces implements Monitor {
   /** A crash may hide the replicas that have reached it. */
   static boolean termsHaveBegun(View view) {
     return view.crashes() > 0
-        || view.only(CitedPlaces.class).latest.values().stream()
+        || view.only(LogPositionMonitor.class).latest.values().stream()
             .allMatch(
                 place ->
                     replicasOf(place.shard(), view).stream()
@@ -86,21 +111,22 @@ final class CitedPlaces implements Monitor {
       case Log.Apply(long position, TableBatch tableBatch) ->
           applied(ReplicaGroup.idOf(to.name()), position, tableBatch);
       case Shard.Prepare prepare -> prepared.add(prepare.attempt());
-      case Shard.VotedWithPosition(var voted, var place) -> {
-        cited(message, List.of(place));
-        if (voted.vote() instanceof Vote.Yes && prepared.contains(voted.attempt())) {
-          requireVote(voted.attempt(), place);
+      case Shard.Voted(var attemptId, _, var vote, var position) -> {
+        seen(message, List.of(position));
+        if (vote instanceof Vote.Yes && prepared.contains(attemptId)) {
+          requireVote(attemptId, position);
         }
       }
-      case PeerShard.VoteReportWithPosition(var voteReport, var place) -> {
-        cited(message, List.of(place));
-        if (voteReport.stance() == PeerShard.VoteKind.YES) {
-          requireVote(voteReport.attempt(), place);
+      case PeerShard.VoteReport(var attemptId, _, var kind, var position) -> {
+        seen(message, List.of(position));
+        if (kind == PeerShard.VoteKind.YES) {
+          requireVote(attemptId, position);
         }
       }
-      case Shard.DecideWithDependencies decide -> cited(message, decide.cited());
-      case SplitTransfer.WithDependencies handover -> cited(message, handover.cited());
-      case Log.Propose(_, TableBatch tableBatch) -> cited(tableBatch, tableBatch.cited());
+      case Shard.Decide decide -> seen(message, decide.dependencies());
+      case SplitTransfer.SplitChunk chunk -> seen(message, chunk.dependencies());
+      case SplitTransfer.ChunkAck ack -> seen(message, List.of(ack.position()));
+      case Log.Propose(_, TableBatch tableBatch) -> seen(tableBatch, tableBatch.cited());
       default -> {}
     }
   }
@@ -114,11 +140,11 @@ final class CitedPlaces implements Monitor {
     }
   }
 
-  private void cited(Object carrier, List<LogDependency> places) {
+  private void seen(Object carrier, List<LogDependency> places) {
     for (LogDependency place : places) {
       Require.that(
           place.position() <= committed.getOrDefault(place.shard(), 0L),
-          "a cited place is committed");
+          "a position that is sent is committed");
       latest.merge(place.shard(), place, LogDependency::orLater);
       carriers.add(carrier.getClass().getSimpleName());
     }
@@ -127,6 +153,6 @@ final class CitedPlaces implements Monitor {
   private void requireVote(AttemptId attemptId, LogDependency place) {
     Long position = written.get(new Row(place.shard(), RowKeys.vote(attemptId)));
     Require.that(
-        position != null && position <= place.position(), "a yes is logged by the place it cites");
+        position != null && position <= place.position(), "a yes is logged by its position");
   }
 }
