@@ -647,6 +647,16 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
 | `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
 | `placement.splitter` answers each request | The splitter's handler for that had never run |
+# For the witness
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and the audit that run `--found` name a witness, and `LoadingTest` gives its local cluster a founding as `up` does | Only the new, required input was added |
+| `BootstrapTest` prepares all folders before it starts any, and erases the witness before it founds again | The documents always demanded the first. Without the second, `--found` is now refused, which a test asserts |
+| Its foreign folder must show a witness of another cluster, where `status` had to name two silent nodes | It must still answer nothing for 8 s, and exit with 2 once the others run. The reason for the wait has changed |
+| Its second founding is refused by `--found` with all nodes down, where the first start refused it only if others dialled | Stricter: the old test accepted that founding, which was B200. The members must still outlive a rival, and now also serve their data |
+| `OldDeathsTest` has six nodes where it had eight, restarts all of them, and no longer counts absences | Stricter: it is the case that stayed open as B73. Absences are gone |
+| Two tests of `ClusterSnapshotTest`, on awaited nodes and rival histories, are replaced by four on old disks, waiting nodes and `resume`. `DiagnosisTest` passes no number of silent nodes to bear | They tested the reports of `TopologySync`, which is gone |
 ## Dated ids
 
 | Change | Why it is as strict |

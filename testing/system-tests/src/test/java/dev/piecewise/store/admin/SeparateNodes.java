@@ -135,10 +135,19 @@ final class SeparateNodes implements AutoCloseable {
         });
   }
 
+  /** Runs a verb through this node. */
+  Verb run(int node, String verb, Object... arguments) {
+    return Verb.run(verb, "--connect", config.node(node).client(), arguments);
+  }
+
+  Client connect(int node) throws IOException {
+    return new Client(config.node(node).client().resolve(), TestCluster.PATIENCE);
+  }
+
   /** Repeats the command until it has a final reply, or time runs out. */
   Reply call(int node, String... command) throws IOException {
     Instant deadline = Instant.now().plus(TestCluster.PATIENCE);
-    try (var client = new Client(config.node(node).client().resolve(), TestCluster.PATIENCE)) {
+    try (var client = connect(node)) {
       Reply reply = client.call(command);
       while (reply.asksAgain() && Instant.now().isBefore(deadline)) {
         reply = client.call(command);
@@ -158,6 +167,17 @@ final class SeparateNodes implements AutoCloseable {
         throw new AssertionError("waited in vain until " + what + logs);
       }
       Thread.sleep(100);
+    }
+  }
+
+  /** Kills all that run, starts every described node, and returns once they listen for clients. */
+  void restartAll() throws Exception {
+    killAll();
+    for (int node : config.ids()) {
+      start(node);
+    }
+    for (int node : config.ids()) {
+      awaitLog(node, "serves clients");
     }
   }
 
