@@ -54,7 +54,7 @@ final class SimulatedStore implements Machine<Object> {
   private long splitAtMicros = Long.MAX_VALUE;
   private final Map<AttemptId, Try> tries = new LinkedHashMap<>();
   private final Map<AttemptId, List<LogDependency>> positions = new HashMap<>();
-  
+
   private long attempts;
   private long lagMillis;
 
@@ -189,7 +189,6 @@ final class SimulatedStore implements Machine<Object> {
   @Override
   public void receive(Object reply, Context context) {
     switch (reply) {
-      
       case Shard.Voted(AttemptId attemptId, int slot, Vote vote, LogDependency position) ->
           heard(attemptId, slot, vote, position);
       case Shard.Rerouted(ShardMap.Range route) -> reroute(route);
