@@ -151,7 +151,7 @@ final class DirectoryLeader {
       tasks.hear(answer, context);
       surplusReplicaHolders.hear(answer, context);
     }
-    if (abreast && reshardingExecutor.hear(report, context)) {
+    if (abreast && reshardingExecutor.hear(report, context) && witnessWriter.problem().isEmpty()) {
       movePlanner.plan(context);
     }
     topologyStore.flush(context);

@@ -51,7 +51,7 @@ final class OldDiskChecks {
             "a replica counts on the witness's word",
             view -> monitor(view).countingWithoutTheDirectory() > 0)
         .reachesMark("witness record superseded", "shard moved")
-        .search(Search.deep(STORM.crashes(6).damagedDisks(4), 1_500, 400));
+        .search(Search.deep(STORM.crashes(6).damagedDisks(4), 3_000, 400));
   }
 
   private static Check anyCrashes() {
