@@ -630,3 +630,17 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+# Disk marks
+
+| Change | Why it is as strict |
+|---|---|
+| `placement.topology-sync` is replaced by five checks `placement.old-disks*` | It let a restart overlook one node with a later topology. They allow none that the directory has told, on any node's old disks |
+| Every check of placement has the witness's model, and a founding with a witness | Nodes are configured so. Bounds, goals and budgets are unchanged |
+| `AbsentNodeTrackerTest` and `RecoveryAdminTest` are deleted | No node is marked absent, and a restart waits for no other node. `RestartCheckTest` and `placement.old-disks.without-the-directory` show that with all others silent |
+| `DrivenDirectory` reports marks and answers as a witness; two tests' settings and `RemovedPeerTest`'s query follow the new fields | No assertion changed |
+| The traces of `store/placement`, and five of `store/proof`, were searched anew | A start takes other steps now. Each breaks the promise that it broke before, but for `reply-to-an-earlier-start`, which is the same mistake in the directory's answer |
+| `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
+| `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
+| `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
+| `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |

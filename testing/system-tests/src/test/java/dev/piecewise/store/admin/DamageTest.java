@@ -127,6 +127,10 @@ class DamageTest {
       Files.move(cluster.data(0).resolve("log.damaged-1"), cluster.data(0).resolve("log"));
       flipText(cluster.data(0).resolve("log"), "qrecious");
       cluster.start(0);
+      // The node has started on another log since, so the mended one is an old disk.
+      cluster.await("it is found old", _ -> cluster.marks("old disk found", 0) > 0);
+      assertThat(cluster.status().count(Health.UNAVAILABLE)).isEqualTo(1);
+      cluster.run("recover", "--accept-data-loss", "--timeout", "60s").succeeds();
       cluster.awaitHealthy();
       try (var client = cluster.connect(2)) {
         assertThat(client.call("GET", "precious")).isEqualTo(new Reply.Bulk("yes"));
@@ -188,24 +192,43 @@ class DamageTest {
     }
   }
 
+  @Test
+  void theWitnessReplacesTheTopologyIfNoNodeHasOne() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance")) {
+      reshardAndKill(cluster);
+      damageEveryTopology(cluster);
+      cluster.awaitHealthy();
+      PlacementTest.assertAllRead(cluster, 0);
+    }
+  }
+
+  private static void reshardAndKill(TestCluster cluster) throws Exception {
+    cluster.run("move", "directory", "--to", "3,2,1").succeeds();
+    cluster.run("move", 0, "--to", "3,2,1").succeeds();
+    cluster.run("split", 0).succeeds();
+    PlacementTest.write(cluster, 0);
+    cluster.killAll();
+  }
+
+  private void damageEveryTopology(TestCluster cluster) throws Exception {
+    for (int node = 0; node < 4; node++) {
+      flip(cluster.data(node).resolve("log/%016x.log".formatted(0)));
+      cluster.start(node);
+    }
+    for (int node : List.of(0, 1, 2, 3)) {
+      cluster.await(
+          "it has started again",
+          _ -> logOf(node).matches("(?s).*placement desk/.*serves clients.*"));
+    }
+  }
+
   /** Only the directory's log has the moves and the split. */
   @Test
   void recoverTakesTheTopologyFromTheDirectoryIfNoNodeHasOne() throws Exception {
     try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance")) {
-      cluster.run("move", "directory", "--to", "3,2,1").succeeds();
-      cluster.run("move", 0, "--to", "3,2,1").succeeds();
-      cluster.run("split", 0).succeeds();
-      PlacementTest.write(cluster, 0);
-      cluster.killAll();
-      for (int node = 0; node < 4; node++) {
-        flip(cluster.data(node).resolve("log/%016x.log".formatted(0)));
-        cluster.start(node);
-      }
-      for (int node : List.of(0, 1, 2, 3)) {
-        cluster.await(
-            "it has started again",
-            _ -> logOf(node).matches("(?s).*placement desk/.*serves clients.*"));
-      }
+      cluster.run("witness", "none").succeeds();
+      reshardAndKill(cluster);
+      damageEveryTopology(cluster);
 
       cluster.await(
           "status names the cure",
