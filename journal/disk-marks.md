@@ -44,6 +44,7 @@ A disk that is behind does not adopt the witness's topology, and lists nothing u
 
 - **A real bug, at the first run.** An erased disk stopped excusing missing marks once the directory had answered. The witness could still hold a start that the directory had not logged, and the node then took itself for old.
   The excuse now lasts until the new start is logged.
+- **A monitor that had gone blind.** A node that was not yet logged reported itself unsure, so the promise about a sure node was never tested then. The schedule of `freshness-for-any-start` showed it. The heartbeat now says the two apart.
 - **A wrong monitor.** It demanded that a disk have a mark which reached the witness only after the node had restarted and compared. That is the first limit.
 
 Eleven planted bugs have stored traces. These are the runs that `placement.old-disks` needed, with seed 1:

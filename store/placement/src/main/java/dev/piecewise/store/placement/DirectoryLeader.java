@@ -105,7 +105,7 @@ final class DirectoryLeader {
     heartbeat.mark().ifPresent(reportedMarks::hear);
     reportedMarks.logNewStarts();
     heartbeat
-        .unsure()
+        .unsure().or(heartbeat::unlogged)
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
     if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {

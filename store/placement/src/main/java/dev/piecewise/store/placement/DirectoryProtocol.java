@@ -41,6 +41,7 @@ public final class DirectoryProtocol {
    *     logged
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
    * @param mark its last durable one, once it has compared its disk with a {@link MarkOnRecord}
+   * @param unlogged its incarnation, until it has heard that the directory has logged that start
    */
   public record Heartbeat(
       int node,
@@ -49,7 +50,7 @@ public final class DirectoryProtocol {
       long ready,
       Optional<Long> unsure,
       List<Integer> kept,
-      Optional<DiskMark> mark)
+      Optional<DiskMark> mark, Optional<Long> unlogged)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);
@@ -103,7 +104,7 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * For a start of a node that has said it is unsure, from a leader that has led since.
+   * For a start of a node that has said it is unsure or unlogged, from a leader that has led since.
    *
    * @param mark the node's last. It is one of that start only once the directory has logged it
    * @param news has every topology that had been acted on when the node started

@@ -513,7 +513,7 @@ public final class NodeAgent implements Machine<Object> {
       }
     }
     Optional<Long> unsure =
-        sure && restartCheck.isLogged() ? Optional.empty() : Optional.of(context.incarnation());
+        sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
@@ -524,7 +524,7 @@ public final class NodeAgent implements Machine<Object> {
             ready,
             unsure,
             kept,
-            restartCheck.markToReport()),
+            restartCheck.markToReport(), restartCheck.isLogged() ? Optional.empty() : Optional.of(start)),
         context);
   }
 

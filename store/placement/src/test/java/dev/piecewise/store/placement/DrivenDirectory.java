@@ -124,7 +124,7 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now))),
+                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now)), Optional.empty()),
               context);
         }
       }
