@@ -37,8 +37,7 @@ public final class DirectoryProtocol {
    *
    * @param known the epoch of its chart
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
-   * @param unsure its incarnation, until it has had news that was proven fresh and its start is
-   *     logged
+   * @param unsure its incarnation, until it has had news that was proven fresh
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
    * @param mark its last durable one, once it has compared its disk with a {@link MarkOnRecord}
    * @param unlogged its incarnation, until it has heard that the directory has logged that start
