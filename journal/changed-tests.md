@@ -645,3 +645,36 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
 | `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
 | The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |
+# Generations
+
+| Change | Why it is as strict |
+|---|---|
+| `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` has four cases for two | In two, the old disks must now wait, and `recover` is run. In the others the witness goes back too, and they start unattended as before. All keep the old assertions |
+| Four more tests of `RestoreTest` put the witness back with the disks | They test what stops old disks when marks show nothing. Their assertions are unchanged |
+| `RestoreTest.aCopyIsNotTakenToRunWhileItsOriginalDoes` is now in `CopiedClusterTest` | It demands the same refusal of twelve more subcommands |
+| `RecoverTest.nodesThatOnlyTheOperatorCannotReachAreNotGivenUp` changes the cluster's own description, and not a copy | A copy is now refused outright. The subcommands are given the same wrong addresses, and the assertions are unchanged |
+| Four tests of `AbandonedChartTest`, on nodes that a recovery has left behind, are gone with the rules that they tested | No message of such a node reaches the node agent now. `NodeGenerationTest`, `PeerConnectionTest` and the checks `generation.*` show that, and `GenerationTest` has their scenes on real processes. The fifth asserts the kept timeline itself, since `wasForcedSince` is gone |
+| The peers that `AbsurdPeerTest` and `RemovedPeerTest` play show the cluster's generation | Without it they would be refused before the guards that are tested |
+| `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord` names the witness | That is now part of the operator's word. `CopiedClusterTest` demands the refusal without it |
+# For the witness
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and the audit that run `--found` name a witness, and `LoadingTest` gives its local cluster a founding as `up` does | Only the new, required input was added |
+| `BootstrapTest` prepares all folders before it starts any, and erases the witness before it founds again | The documents always demanded the first. Without the second, `--found` is now refused, which a test asserts |
+| Its foreign folder must show a witness of another cluster, where `status` had to name two silent nodes | It must still answer nothing for 8 s, and exit with 2 once the others run. The reason for the wait has changed |
+| Its second founding is refused by `--found` with all nodes down, where the first start refused it only if others dialled | Stricter: the old test accepted that founding, which was B200. The members must still outlive a rival, and now also serve their data |
+| `OldDeathsTest` has six nodes where it had eight, restarts all of them, and no longer counts absences | Stricter: it is the case that stayed open as B73. Absences are gone |
+| Two tests of `ClusterSnapshotTest`, on awaited nodes and rival histories, are replaced by four on old disks, waiting nodes and `resume`. `DiagnosisTest` passes no number of silent nodes to bear | They tested the reports of `TopologySync`, which is gone |
+## Dated ids
+
+| Change | Why it is as strict |
+|---|---|
+| Tests and checks that wait for an id to be forgotten use dated ids: `ParticipantTest`, `ElectionsTest`, half of the ids of `WrongClockTest`, the participant's workloads and `coordinator.refines.ids` | They demand the same of them. Forgetting any other id is now the bug, which new tests refuse |
+| `ExactlyOnceMonitor` and `StableOutcomeMonitor` cover every id, and the models forget only dated ones. The check of a split's counts covers ids | Stricter |
+| `coordinator.refines.moved-deadline` and `.added-deadline` use a dated id. `.dropped-deadline` and `.undated-id` are new | The model no longer lets a resend with a new deadline run twice |
+| `participant.refines-shard.held-up-copy` sends plain prepares, and must reach a sweep that keeps the id | The same invariant, with no help from the sender |
+| The two tests of prepares that name a generation, and `aRenewalExpiresNoDeadline`, are deleted with their mechanisms. The other case of `RenewalRecordingTest` is in `ForgottenIdRecordingTest` | `anUndatedIdIsNeverForgotten` demands what they were for |
+| `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
+| The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
+| `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |

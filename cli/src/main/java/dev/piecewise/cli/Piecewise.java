@@ -21,10 +21,12 @@ import dev.piecewise.store.admin.MoveCommand;
 import dev.piecewise.store.admin.NodeCommand;
 import dev.piecewise.store.admin.RecoverCommand;
 import dev.piecewise.store.admin.RemoveCommand;
+import dev.piecewise.store.admin.ResumeCommand;
 import dev.piecewise.store.admin.SplitCommand;
 import dev.piecewise.store.admin.StartCommand;
 import dev.piecewise.store.admin.StatusCommand;
 import dev.piecewise.store.admin.UpCommand;
+import dev.piecewise.store.admin.WitnessCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -56,6 +58,8 @@ import picocli.CommandLine.ScopeType;
       MoveCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      WitnessCommand.class,
+      ResumeCommand.class,
       RecoverCommand.class,
       AddCommand.class,
       BenchCommand.class,

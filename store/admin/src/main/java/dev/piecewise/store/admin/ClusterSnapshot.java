@@ -6,6 +6,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.server.generation.PeerAddresses;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
@@ -15,6 +16,7 @@ import dev.piecewise.store.server.node.TopologyReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +33,15 @@ import java.util.stream.Stream;
  * @param config with every node that has joined
  * @param atlas the latest that any of them has; the founding one if none answers
  * @param unreached the nodes that gave no answer but are known to run; see {@link #withUnreached}
+ * @param foreign the nodes that answered for the cluster of which this one is a copy. They count as
+ *     silent, so that nothing which is done to the copy reaches them
  */
 public record ClusterSnapshot(
     ClusterConfig config,
     TopologyReport atlas,
     Map<Integer, NodeReport> reports,
-    List<Integer> unreached) {
+    List<Integer> unreached,
+    List<Integer> foreign) {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   /** Learns from one node who the others are. */
@@ -53,12 +58,36 @@ public record ClusterSnapshot(
   public static ClusterSnapshot of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     askAll(given, idsFrom(0, given), patience, reports);
+    var foreign = new ArrayList<>(dropForeign(given, reports));
     TopologyReport topologyReport = latestAtlas(given, patience, reports);
     int known = given.nodes().size();
     ClusterConfig config = given.joinedBy(topologyReport.config());
     reports.keySet().removeIf(id -> config.node(id).removed());
     askAll(config, idsFrom(known, config), patience, reports);
-    return new ClusterSnapshot(config, topologyReport, reports, List.of());
+    foreign.addAll(dropForeign(given, reports));
+    return new ClusterSnapshot(config, topologyReport, reports, List.of(), foreign);
+  }
+
+  /** Drops the nodes that refuse as a copy those which run from the given addresses. */
+  private static List<Integer> dropForeign(ClusterConfig given, Map<Integer, NodeReport> reports) {
+    Map<Integer, Integer> meant = PeerAddresses.of(given.peerAddresses(), Map.of()).described();
+    List<Map<Integer, Integer>> descriptions =
+        reports.values().stream()
+            .map(report -> report.addresses().described())
+            .distinct()
+            .filter(
+                it ->
+                    it.keySet().stream()
+                        .filter(meant::containsKey)
+                        .allMatch(id -> it.get(id).equals(meant.get(id))))
+            .toList();
+    List<Integer> foreign =
+        reports.values().stream()
+            .filter(report -> descriptions.stream().anyMatch(report.addresses()::isCopiedBy))
+            .map(NodeReport::id)
+            .toList();
+    foreign.forEach(reports::remove);
+    return foreign;
   }
 
   /**
@@ -84,7 +113,7 @@ public record ClusterSnapshot(
             .distinct()
             .sorted()
             .toList();
-    return new ClusterSnapshot(config, atlas, reports, heard);
+    return new ClusterSnapshot(config, atlas, reports, heard, foreign);
   }
 
   private List<Integer> silentHeardBy(NodeReport report) {
@@ -197,8 +226,15 @@ public record ClusterSnapshot(
         ofDirectory.health() == Health.UNAVAILABLE
             ? ofDirectory.diagnosis().withUnconfirmedTopology()
             : ofDirectory.diagnosis(),
+        WitnessStatus.of(reports.values()),
         inDoubt,
-        orphaned);
+        orphaned,
+        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum());
+  }
+
+  /** A deposed leader may report too. */
+  private static long permanentIdsOf(Map<Integer, Replica> replicas) {
+    return leaderAmong(replicas).map(node -> replicas.get(node).permanentIds()).orElse(0L);
   }
 
   private Status.Node node(int id, IntFunction<Optional<Long>> pidOf, IntFunction<Path> dataOf) {
@@ -209,7 +245,17 @@ public record ClusterSnapshot(
     if (report == null) {
       String data = Optional.ofNullable(dataOf.apply(id)).map(Path::toString).orElse(null);
       return new Status.Node(
-          id, client, peer, pidOf.apply(id).orElse(null), data, Life.DOWN, 0, drained, false);
+          id,
+          client,
+          peer,
+          pidOf.apply(id).orElse(null),
+          data,
+          Life.DOWN,
+          0,
+          drained,
+          false,
+          false,
+          false);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -221,7 +267,9 @@ public record ClusterSnapshot(
         report.diskHung() ? Life.DOWN : life,
         report.coordinated(),
         drained,
-        report.diskHung());
+        report.diskHung(),
+        report.hasOldDisk(),
+        report.disk().isStranded());
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */
@@ -316,23 +364,13 @@ public record ClusterSnapshot(
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {
         return new Verdict(Health.UNAVAILABLE, diagnosis.withoutTopology());
       }
-      Optional<NodeReport> estranged =
-          members.stream()
-              .filter(reports::containsKey)
-              .map(reports::get)
-              .filter(it -> !it.strangers().isEmpty())
-              .findFirst();
-      if (estranged.isPresent()) {
-        return new Verdict(
-            Health.UNAVAILABLE,
-            diagnosis.ofRivals(estranged.get().id(), estranged.get().strangers()));
+      if (diagnosis.needsOperator(members.size())
+          && !conditions.containsValue(ReplicaCondition.DOWN)) {
+        diagnosis = diagnosis.afterStarting(config.ids().stream().filter(this::isSilent).toList());
       }
       boolean allRun = !conditions.containsValue(ReplicaCondition.DOWN);
       List<Integer> guests = allRun ? guestsOf(group).filter(this::isSilent).toList() : List.of();
-      List<Integer> awaited =
-          Stream.concat(awaitedBy(members).stream(), guests.stream()).distinct().sorted().toList();
-      boolean needsAll = !guests.isEmpty() || (allRun && counting == 0 && voters == 1);
-      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(awaited, needsAll ? 0 : 1));
+      return new Verdict(Health.UNAVAILABLE, diagnosis.awaiting(guests));
     }
     boolean whole =
         members.size() >= config.replicas()
@@ -350,19 +388,6 @@ public record ClusterSnapshot(
 
   private boolean isSilent(int node) {
     return !reports.containsKey(node) && !unreached.contains(node);
-  }
-
-  /** The silent nodes whose topology any of these has yet to hear. */
-  private List<Integer> awaitedBy(List<Integer> nodes) {
-    return nodes.stream()
-        .filter(reports::containsKey)
-        .flatMap(node -> reports.get(node).awaited().stream())
-        // A node without a topology goes by its description, which may list removed nodes.
-        .filter(node -> node >= config.nodes().size() || !config.node(node).removed())
-        .filter(this::isSilent)
-        .distinct()
-        .sorted()
-        .toList();
   }
 
   private ReplicaCondition conditionOn(

@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -449,6 +450,14 @@ class CoordinatorTest {
     assertThat(rig.sent(Shard.Withdraw.class)).hasSize(1);
     refuseClaim();
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
+  }
+
+  @Test
+  void aDatedIdIsTooFarOffHoweverSoonItsRequestExpires() {
+    Bytes id = TransactionIds.dated("{" + ON_FIRST.utf8() + "}", 9_999_999_999_999L);
+    rig.ask(new Command.RunOnce(id, 1_000, List.of(new Op.Add(ON_FIRST, 1))));
+    answerExpire(new Vote.Yes(List.of()));
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.TooFar.class);
   }
 
   /** As when a clock that was ahead is corrected just as its machine wakes. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.piecewise.store.client.Cluster;
 import dev.piecewise.store.client.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferGeneratorTest {
   private final Cluster cluster = new Cluster(List.of(), slot -> slot / 1024);
   private final TransferGenerator transferGenerator =
-      new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 7);
+      new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 7, Duration.ofHours(1));
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.6, 0.99, 1})
@@ -45,7 +46,7 @@ class TransferGeneratorTest {
       assertThat(cluster.shardOf(from))
           .isNotEqualTo(cluster.shardOf(TransferGenerator.key(transfer.to())));
       assertThat(from).hasSize(16);
-      assertThat(Transfer.journalKey(transfer.id())).hasSize(16);
+      assertThat(Transfer.journalKey(transfer.name())).hasSize(16);
       assertThat(transfer.journalEntry()).hasSize(64);
     }
     var amounts = transfers.stream().mapToInt(Transfer::amount).summaryStatistics();
@@ -56,7 +57,9 @@ class TransferGeneratorTest {
 
   @Test
   void anotherSeedMakesAnotherAccountTheHottest() {
-    assertThat(new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8).hottest())
+    assertThat(
+            new TransferGenerator(cluster, 1_000, Skew.steady(Ledger.ZIPF), 8, Duration.ofHours(1))
+                .hottest())
         .isNotEqualTo(transferGenerator.hottest());
   }
 
@@ -65,7 +68,11 @@ class TransferGeneratorTest {
     assertThatThrownBy(
             () ->
                 new TransferGenerator(
-                    new Cluster(List.of(), _ -> 0), 1_000, Skew.steady(Ledger.ZIPF), 7))
+                    new Cluster(List.of(), _ -> 0),
+                    1_000,
+                    Skew.steady(Ledger.ZIPF),
+                    7,
+                    Duration.ofHours(1)))
         .hasMessageContaining("two shards");
   }
 

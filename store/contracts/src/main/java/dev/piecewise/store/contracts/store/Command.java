@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.store;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import java.util.List;
 
 /** What a client can ask. Any may be answered {@code TryAgain}, and any write {@code InDoubt}. */
@@ -24,10 +25,19 @@ public sealed interface Command {
    * {@code IdReused}, {@code Expired} or {@code TooFar}. The reason for a decline is not kept, and
    * is always given as {@code CONDITION}. A resend is a request with the same id and operations,
    * whatever its deadline.
+   *
+   * @param untilMillis this request's own deadline. See {@link #deadlineMillis}
    */
   record RunOnce(Bytes id, long untilMillis, List<Op> ops) implements Command {
     /** The {@code untilMillis} of a transaction without a deadline. */
-    public static final long NO_DEADLINE = Long.MAX_VALUE;
+    public static final long NO_DEADLINE = TransactionIds.NO_DEADLINE;
+
+    /**
+     * When it expires. A request may bring the deadline of a dated id forward, but not put it off.
+     */
+    public long deadlineMillis() {
+      return Math.min(untilMillis, TransactionIds.deadlineOf(id));
+    }
   }
 
   /**
