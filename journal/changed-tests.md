@@ -642,6 +642,7 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The traces of `store/placement`, and five of `store/proof`, were searched anew | A start takes other steps now. Each breaks the promise that it broke before, but for `reply-to-an-earlier-start`, which is the same mistake in the directory's answer |
 | `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
 | `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
+| The known issues B19, B23, B26, B73 and B135 are deleted, with what only they used of `lib/` | The scripts of B19, B26 and B73 pass. B23's finds that the shard refuses, and B135's can no longer make a node absent. `GrownClusterTest`, `OldDisksTest` and `OldDeathsTest` have the scenes |
 | `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
 | `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
 | The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |

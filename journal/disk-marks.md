@@ -60,6 +60,19 @@ Eleven planted bugs have stored traces. These are the runs that `placement.old-d
 `erased-mark-is-behind` took 4 runs of `placement.old-disks.erased-too`, and `old-replica-is-not-lost` 43 of `store.old-majority`. The last of the table lay just beyond the check's 4,430 runs, so its budget was doubled.
 The checker copies each machine's disk at a moment of its own, so it also makes nodes whose mark is current and whose log is old. The promises are therefore stated of the mark.
 
+## What it costs
+
+Three nodes with four shards, on four busy cores. Each build was run once, so only the size of the difference counts.
+
+| | d98a959a | With marks |
+|---|---|---|
+| Written by an idle node | 8 to 9 KiB/s | 26 to 31 KiB/s |
+| `up` after all were killed, three times | 7.7, 7.9, 7.8 s | 7.5, 7.3, 10.1 s |
+
+Most of a restart is the start of the JVMs. A node waits 2 s for the directory, where it waited 3 s for its peers. The cost to commits under load was not measured: it is one more small write each second in a log that is synced anyway.
+
+While the directory has no quorum, no marks are recorded, though shards serve. Nodes could write their own to the witness then, at one file a second each. That was not built.
+
 ## What went
 
 `TopologySync` with its three seconds and its rule for taking the founding topology, `AbsentNodeTracker`, and `Presence`. Old rows with that field still open. The refusal `WAS_ABSENT` stays as a constant, since a stored answer may hold it.
@@ -68,4 +81,4 @@ The planted bugs `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-n
 ## The last block (K6)
 
 A flipped bit in the last block of a log looks like a torn write. Each mark is a later block, so after a second the same flip is damage, and is treated as such. What remains is a write in the last second before a crash, and the node now logs
-the block and whose writes it has dropped. A recorded mark in a dropped block makes the node's disk old. That costs a refill, where only the mark may have been lost, and was left so: the machine cannot see what else the block held.
+the block and whose writes it has dropped. On a lone node, the review's script still loses a write that comes just before the kill, with that line in the log. With two seconds in between, the node refuses to start on the damage. A recorded mark in a dropped block makes the node's disk old. That costs a refill, where only the mark may have been lost, and was left so: the machine cannot see what else the block held.

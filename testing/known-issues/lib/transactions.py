@@ -28,18 +28,6 @@ def healthy(c):
     return c.status()
 
 
-def one_shard_apart(shards, *flags):
-    """Five nodes. The last shard is on nodes 0, 3 and 4, and every other on 0, 1 and 2. Returns the cluster and its status."""
-    c = Cluster(5, shards, "--no-balance", "--repair-after", 100000, *flags)
-    for shard in range(shards):
-        nodes = "0,3,4" if shard == shards - 1 else ",".join(str((shard + i) % 3) for i in range(3))
-        if c.verb("move", shard, "--to", nodes).returncode: finish(UNDECIDED, "a move failed")
-    return c, healthy(c)
-
-
-def keys_on(status, shard, count, prefix):
-    found = (k for i in range(10**7) if shard_of(status, k := "%s%d" % (prefix, i))["id"] == shard)
-    return [next(found) for _ in range(count)]
 
 
 def insist(client, *words):

@@ -55,7 +55,7 @@ final class ChangeValidator {
     this.settings = settings;
   }
 
-  /** Returns whether the request was new, and changed the chart. */
+  /** Returns whether the request was new, and changed the topology. */
   boolean take(Placement.Ask ask, Context context) {
     if (topologyStore.repeat(ask) || !topologyStore.hasRoomForReceipt()) {
       return false;

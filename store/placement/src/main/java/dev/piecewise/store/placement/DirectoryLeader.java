@@ -24,7 +24,7 @@ final class DirectoryLeader {
     RESEND
   }
 
-  /** A host that waits to hear that the chart is fresh, and the confirmation that will show it. */
+  /** A host that waits to hear that the topology is fresh, and the confirmation that will show it. */
   private record Doubt(long incarnation, long known, long confirmation) {}
 
   private final PlacementSettings settings;
@@ -42,7 +42,7 @@ final class DirectoryLeader {
   /** The number of the last confirmation that the table has answered. */
   private long confirmed;
 
-  /** The nodes that have shown this reign no chart beyond its own. */
+  /** The nodes that have shown this leadership no topology beyond its own. */
   private final TreeSet<Integer> inStep = new TreeSet<>();
 
   /**
@@ -89,7 +89,7 @@ final class DirectoryLeader {
     if (clusterMember == null || clusterMember.role() == ClusterMember.Role.REMOVED) {
       return;
     }
-    // A host with a later chart may be ready for the epochs of another history.
+    // A host with a later topology may be ready for the epochs of another history.
     boolean isAhead = heartbeat.known() > topologyStore.draft().epoch();
     long ready = isAhead ? Topology.NONE.epoch() : heartbeat.ready();
     boolean readier =
@@ -159,9 +159,9 @@ final class DirectoryLeader {
 
   /**
    * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
-   * lost its end, in a forced recovery. Then it must not go on from the old chart, or hosts would
-   * erase the shards that have moved since. But a host that lacks the present era has nothing to
-   * add. It is sent the whole chart, with the proof that it needs to give up its own.
+   * lost its end, in a forced recovery. Then it must not go on from the old topology, or hosts would
+   * erase the shards that have moved since. But a host that lacks the present timeline has nothing to
+   * add. It is sent the whole topology, with the proof that it needs to give up its own.
    */
   void recall(DirectoryProtocol.FullTopology host, Context context) {
     Topology topology = host.chart();

@@ -35,7 +35,7 @@ public final class DirectoryProtocol {
   /**
    * A host's heartbeat, answered by {@link TopologyUpdate}.
    *
-   * @param known the epoch of its chart
+   * @param known the epoch of its topology
    * @param ready it durably knows this epoch, and runs every replica that it was given up to there
    * @param unsure its incarnation, until it has had news that was proven fresh
    * @param kept the shards of which it keeps a surplus replica until it hears {@link ShardServing}
@@ -57,7 +57,7 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * Comes before a {@link Heartbeat}, from a host with tables of groups that its chart lacks. The
+   * Comes before a {@link Heartbeat}, from a host with tables of groups that its topology lacks. The
    * topology may have gone back to before a split, and its child's id must not be used again.
    */
   public record StrayTables(List<Integer> groups) implements ToDirectory {
@@ -69,12 +69,12 @@ public final class DirectoryProtocol {
   public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
 
   /**
-   * The whole chart of a host that has had older {@link TopologyUpdate}, or news of another era.
+   * The whole topology of a host that has had older {@link TopologyUpdate}, or news of another timeline.
    */
   public record FullTopology(int node, long incarnation, Topology chart, TopologyTimelines eras)
       implements ToDirectory {}
 
-  /** From its own tenant: the origins of the directory's log, which this replica now leads. */
+  /** From its own supervisor: the origins of the directory's log, which this replica now leads. */
   public record RecoveredFromDisks(List<RecoveryPoint> origins) implements ToDirectory {
     public RecoveredFromDisks {
       origins = List.copyOf(origins);
@@ -84,11 +84,11 @@ public final class DirectoryProtocol {
   public sealed interface ToNodeAgent {}
 
   /**
-   * What a committed chart has beyond some epoch.
+   * What a committed topology has beyond some epoch.
    *
-   * @param fingerprint that of the whole chart, which a receiver must arrive at
+   * @param fingerprint that of the whole topology, which a receiver must arrive at
    * @param leader the directory's leader, or {@link #HEARSAY}
-   * @param freshFor no later chart had been shown to anyone when this incarnation started
+   * @param freshFor no later topology had been shown to anyone when this incarnation started
    */
   public record TopologyUpdate(
       long fingerprint,
@@ -170,10 +170,10 @@ public final class DirectoryProtocol {
     }
   }
 
-  /** From an operator, when no host has a chart: start the directory's replica, to have it read. */
+  /** From an operator, when no host has a topology: start the directory's replica, to have it read. */
   public record OpenDirectory() implements ToNodeAgent {}
 
-  /** From an operator, when no host has a chart: the rows of the directory's best replica. */
+  /** From an operator, when no host has a topology: the rows of the directory's best replica. */
   public record RestoreTopology(Topology founding, List<Disk.Row> rows) implements ToNodeAgent {
     public RestoreTopology {
       rows = List.copyOf(rows);
@@ -181,8 +181,8 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * From an operator, to one host that has the latest chart, when every replica of the directory is
-   * lost and so nobody else can change that chart: these nodes are to hold it.
+   * From an operator, to one host that has the latest topology, when every replica of the directory is
+   * lost and so nobody else can change that topology: these nodes are to hold it.
    */
   public record ReplaceDirectory(long epoch, List<Integer> members) implements ToNodeAgent {
     public ReplaceDirectory {
@@ -205,7 +205,7 @@ public final class DirectoryProtocol {
     }
   }
 
-  /** A leader among the nodes that the chart gives this shard has just answered the directory. */
+  /** A leader among the nodes that the topology gives this shard has just answered the directory. */
   public record ShardServing(int shard) implements ToNodeAgent {}
 
   public record ForwardedReply(Ref<Placement.Answer> client, Placement.Answer answer)

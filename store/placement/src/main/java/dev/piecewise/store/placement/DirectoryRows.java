@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** How charts and receipts are stored: a row for each entry, so that a change writes little. */
+/** How topologies and receipts are stored: a row for each entry, so that a change writes little. */
 public final class DirectoryRows {
   static final Bytes HELD = Bytes.of("held");
   static final Bytes NAMESAKES = Bytes.of("namesakes");
@@ -53,7 +53,7 @@ public final class DirectoryRows {
     return rows;
   }
 
-  /** Deletes every entry of a chart but the directory's own, which any other chart overwrites. */
+  /** Deletes every entry of a topology but the directory's own, which any other topology overwrites. */
   static List<Disk.Change> erasure() {
     return List.of(
         new Disk.DeleteRange(key(MEMBERS, 0), key(MEMBERS, Long.MAX_VALUE)),
@@ -71,7 +71,7 @@ public final class DirectoryRows {
     return key(RECEIPTS, changeRecord.serial());
   }
 
-  /** A chart, overlaid with the entries among some rows. */
+  /** A topology, overlaid with the entries among some rows. */
   public static Topology chartIn(List<Disk.Row> rows, Topology base) {
     List<ClusterMember> members = valuesIn(rows, ClusterMember.class);
     List<ReplicaGroup> groups = valuesIn(rows, ReplicaGroup.class);

@@ -97,7 +97,7 @@ final class LocalReplicas {
   }
 
   /**
-   * The row to store along with the chart of another history. A group that is being founded there
+   * The row to store along with the topology of another history. A group that is being founded there
    * has no history of its own yet, and so would elect a replica that merely has its id.
    */
   Disk.Put abandonNamesakes(Topology topology) {
@@ -110,7 +110,7 @@ final class LocalReplicas {
         instanceof ReplicaGroup.Bootstrapping;
   }
 
-  /** The row to store along with a new chart. */
+  /** The row to store along with a new topology. */
   Disk.Put reserve(Topology topology, int node) {
     List<Integer> wanted = wantedOn(node, topology);
     held.addAll(wanted);
@@ -119,7 +119,7 @@ final class LocalReplicas {
   }
 
   /**
-   * Starts every replica that is held, even one that seems to be surplus, since the chart may be
+   * Starts every replica that is held, even one that seems to be surplus, since the topology may be
    * old. Returns false if one that is wanted must first finish leaving.
    */
   boolean admit(Topology topology, Context context) {
@@ -148,7 +148,7 @@ final class LocalReplicas {
     }
   }
 
-  /** The chart is no older than this start, so the replicas that it lists are not former ones. */
+  /** The topology is no older than this start, so the replicas that it lists are not former ones. */
   void list(Topology topology, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();

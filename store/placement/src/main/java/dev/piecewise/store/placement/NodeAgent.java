@@ -27,13 +27,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
+ * Makes one node's replicas match the topology, tells the node's machines where the shards are, and
  * passes its clients' requests to the directory.
  *
- * <p>Creating a replica is harmless, so any committed chart is reason enough, whoever passes it on.
- * Erasing is not. After a start the disk may be old, and a late chart from between then and now may
+ * <p>Creating a replica is harmless, so any committed topology is reason enough, whoever passes it on.
+ * Erasing is not. After a start the disk may be old, and a late topology from between then and now may
  * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
- * has a chart that the directory has proven to be the latest since this start. Any later chart that
+ * has a topology that the directory has proven to be the latest since this start. Any later topology that
  * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
  * surplus replica also stays until the shard is heard to serve, since it may be the last.
  *
@@ -54,7 +54,7 @@ public final class NodeAgent implements Machine<Object> {
   /**
    * What a host is told when its node starts.
    *
-   * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
+   * @param seed whom to ask for a topology if it has none: the cluster as it was at some time
    * @param place names its folder and its address, which a copy of its disk does not keep
    * @param readers the node's coordinators
    * @param tables the groups of which the node has ever stored a table
@@ -70,7 +70,7 @@ public final class NodeAgent implements Machine<Object> {
   /**
    * For operators.
    *
-   * @param informed whether it has learned a chart no older than its start, and has acted on it
+   * @param informed whether it has learned a topology no older than its start, and has acted on it
    * @param sure whether the directory has served since its start
    * @param groups those that it has a replica of and should
    * @param start the name of this start, for {@link DirectoryProtocol.Resume}
@@ -106,7 +106,7 @@ public final class NodeAgent implements Machine<Object> {
   private boolean sure;
   private long start;
 
-  /** Whether it has stored the chart of another history, and only waits for its node to restart. */
+  /** Whether it has stored the topology of another history, and only waits for its node to restart. */
   private boolean replaced;
 
   private DiskMarks diskMarks;
@@ -417,7 +417,7 @@ public final class NodeAgent implements Machine<Object> {
     publish(context);
   }
 
-  /** Its node's machines may hold routes of the old chart, so the watchers restart the node. */
+  /** Its node's machines may hold routes of the old topology, so the watchers restart the node. */
   private void replace(DirectoryProtocol.TopologyUpdate whole, Context context) {
     context.mark("chart of an abandoned history replaced");
     replaced = true;
@@ -438,7 +438,7 @@ public final class NodeAgent implements Machine<Object> {
     localReplicas.route(map, context);
   }
 
-  /** Acts only on a durable chart, so that a replica which has run is restarted after a crash. */
+  /** Acts only on a durable topology, so that a replica which has run is restarted after a crash. */
   private void settle(Context context) {
     if (durable != topology.epoch() || topology.equals(Topology.NONE)) {
       return;

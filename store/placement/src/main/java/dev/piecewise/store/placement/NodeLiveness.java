@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What one reign has heard from the hosts. It starts out taking nobody for down, except removed
+ * What one leadership has heard from the hosts. It starts out taking nobody for down, except removed
  * nodes, which count as dead.
  */
 final class NodeLiveness {
@@ -20,7 +20,7 @@ final class NodeLiveness {
   /** The highest epoch that each node has been ready for. Absent until it reports. */
   private final TreeMap<Integer, Long> ready = new TreeMap<>();
 
-  /** The groups of which some host has a table, though its chart lacked them. */
+  /** The groups of which some host has a table, though its topology lacked them. */
   private final TreeSet<Integer> strayTables = new TreeSet<>();
 
   NodeLiveness(TopologyStore topologyStore, PlacementSettings.Patience patience) {
@@ -29,7 +29,7 @@ final class NodeLiveness {
   }
 
   /**
-   * Returns whether the node is ready for more than it was. A node that keeps reporting a chart
+   * Returns whether the node is ready for more than it was. A node that keeps reporting a topology
    * which it cannot store counts as silent: its disk hangs, and moves to it would never end.
    */
   boolean hear(int node, long known, long epoch) {

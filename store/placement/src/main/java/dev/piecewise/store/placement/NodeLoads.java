@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** How many replicas and leaders each node will have once the tasks in a chart are done. */
+/** How many replicas and leaders each node will have once the tasks in a topology are done. */
 final class NodeLoads {
   private final Topology topology;
   private final int[] replicas;

@@ -46,7 +46,7 @@ public final class PlacementDirectory implements Machine<Object> {
 
   private List<RecoveryPoint> origins = List.of();
 
-  /** An empty table stands for the chart that the cluster was founded with. */
+  /** An empty table stands for the topology that the cluster was founded with. */
   public PlacementDirectory(Topology founding, PlacementSettings settings) {
     this.founding = founding;
     this.settings = settings;

@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Creates the three machines of one replica, and lasts as long as they do. */
 public final class ReplicaSupervisor implements Machine<Object> {
-  /** What a tenant serves, the main interface first. */
+  /** What a supervisor serves, the main interface first. */
   public static final List<Interface<?>> INTERFACES = List.of(ReplicaLifecycle.TENANT, Log.OWNER);
 
   private boolean leaving;

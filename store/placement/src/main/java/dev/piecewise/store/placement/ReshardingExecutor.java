@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Drives the tasks in the chart. Orders come from the committed chart and carry its epochs, so any
+ * Drives the tasks in the topology. Orders come from the committed topology and carry its epochs, so any
  * leader, even a deposed one, gives the same. Reports are held against the draft, so each counts
  * once.
  */
@@ -22,7 +22,7 @@ final class ReshardingExecutor {
   private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
-  /** The epoch of the move that this reign has asked of the directory's own log. */
+  /** The epoch of the move that this leadership has asked of the directory's own log. */
   private long ownMove = ShardMap.FOUNDING;
 
   ReshardingExecutor(

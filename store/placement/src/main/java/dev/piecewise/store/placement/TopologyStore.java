@@ -174,14 +174,14 @@ final class TopologyStore {
     }
   }
 
-  /** Shards may have obeyed orders that this chart has lost, and ignore any with a lower epoch. */
+  /** Shards may have obeyed orders that this topology has lost, and ignore any with a lower epoch. */
   void skipEpochs() {
     long epoch = draft.epoch() + Topology.EPOCHS_SKIPPED;
     ClusterMember any = draft.members().getFirst();
     put(new ClusterMember(any.id(), epoch, any.addresses(), any.role()));
   }
 
-  /** Whether there has been a recovery, so that the chart may lack splits that were made. */
+  /** Whether there has been a recovery, so that the topology may lack splits that were made. */
   boolean mayHaveLostSplits() {
     return draft.isRecovered()
         || draftEras.eras().stream().anyMatch(TopologyTimelines.TimelineId::forced);
@@ -193,7 +193,7 @@ final class TopologyStore {
     put(new Topology(epoch, List.of(), List.of(replicaGroup.inEpoch(epoch))));
   }
 
-  /** Takes a later chart, in which open requests may have ended. Their clients will ask anew. */
+  /** Takes a later topology, in which open requests may have ended. Their clients will ask anew. */
   void restore(Topology later) {
     put(later.since(draft.epoch()));
     open().forEach(this::forget);
@@ -331,7 +331,7 @@ final class TopologyStore {
     return write.answers();
   }
 
-  /** Asks whether this reign still holds, and returns the number of the question. */
+  /** Asks whether this leadership still holds, and returns the number of the question. */
   long confirm(Context context) {
     ask(new Table.ConfirmLeadership(reign, ++confirmations), context);
     return confirmations;

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Names the history of a chart, since epochs order only the charts of one history. The directory
- * begins an era after each {@link RecoveryPoint} of its own log, once every node that may hold
- * replicas has shown that it has no later chart. A later chart that turns up afterwards and lacks
- * that era is from a history which was abandoned, as when the cluster was put back to a backup.
+ * Names the history of a topology, since epochs order only the topologies of one history. The directory
+ * begins a timeline after each {@link RecoveryPoint} of its own log, once every node that may hold
+ * replicas has shown that it has no later topology. A later topology that turns up afterwards and lacks
+ * that timeline is from a history which was abandoned, as when the cluster was put back to a backup.
  *
  * @param eras the latest, and the last forced one, oldest first
  */
@@ -20,10 +20,10 @@ public record TopologyTimelines(List<TimelineId> eras) {
   private static final int MOST_ERAS = 16;
 
   /**
-   * One era.
+   * One timeline.
    *
    * @param nodes how many nodes the directory knew of when it began
-   * @param forced whether an operator had restarted the directory's log since the era before
+   * @param forced whether an operator had restarted the directory's log since the timeline before
    */
   public record TimelineId(RecoveryPoint origin, int nodes, boolean forced) {}
 
@@ -31,7 +31,7 @@ public record TopologyTimelines(List<TimelineId> eras) {
     eras = List.copyOf(eras);
   }
 
-  /** These eras, and one for the last of the log's origins unless it has one. */
+  /** These timelines, and one for the last of the log's origins unless it has one. */
   TopologyTimelines naming(List<RecoveryPoint> origins, Topology topology) {
     List<RecoveryPoint> unnamed =
         origins.reversed().stream()
@@ -71,9 +71,9 @@ public record TopologyTimelines(List<TimelineId> eras) {
   }
 
   /**
-   * Whether a chart of the other history may follow one of this. Nodes that all went back to old
-   * disks begin an era without knowing it, while the cluster may live on at nodes that joined
-   * later. So only an operator's era holds against a chart with nodes that it never asked.
+   * Whether a topology of the other history may follow one of this. Nodes that all went back to old
+   * disks begin a timeline without knowing it, while the cluster may live on at nodes that joined
+   * later. So only an operator's timeline holds against a topology with nodes that it never asked.
    */
   boolean yieldsTo(TopologyTimelines other, Topology theirs) {
     return other.includes(this)

@@ -34,7 +34,7 @@ final class DrivenDirectory {
 
   final Set<Integer> dead = new HashSet<>();
 
-  /** Nodes that still report, but hear of no later chart than the one with this epoch. */
+  /** Nodes that still report, but hear of no later topology than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
 
   /** Nodes that only the directory reaches. */

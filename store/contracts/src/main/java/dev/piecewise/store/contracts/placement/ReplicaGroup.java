@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * A group of replicas: a shard's, or the directory's own. Ids are never used again.
  *
- * @param epoch that of the chart in which this last changed
+ * @param epoch that of the topology in which this last changed
  * @param share empty for the directory, and for a child until its split is done
  * @param members the preferred leader first; none once the split that made it has been called off
  * @param membersEpoch that of the last move which has ended. The group's log holds it, so a log

@@ -7,8 +7,8 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
 /**
- * One replica of a group, as its node's host sees it. The host creates a tenant under the group's
- * name, and the tenant creates the replica's log, its table and the table's client, which find
+ * One replica of a group, as its node's host sees it. The host creates a supervisor under the group's
+ * name, and the supervisor creates the replica's log, its table and the table's client, which find
  * whatever their disks hold.
  */
 public final class ReplicaLifecycle {
@@ -17,7 +17,7 @@ public final class ReplicaLifecycle {
 
   private ReplicaLifecycle() {}
 
-  /** To a tenant. */
+  /** To a supervisor. */
   public sealed interface Notice {}
 
   /** The group is new, and these are its founders. A replica that knows better ignores this. */
@@ -53,7 +53,7 @@ public final class ReplicaLifecycle {
    */
   public record Leave(boolean abandoned) implements Notice {}
 
-  /** From a tenant. */
+  /** From a supervisor. */
   public sealed interface ToNodeAgent {}
 
   /** The group's leader has found that this replica is of an abandoned history. */

@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * The cluster's nodes and groups, as the directory has logged them. Each change makes a chart with
+ * The cluster's nodes and groups, as the directory has logged them. Each change makes a topology with
  * the next epoch, and stamps that on the entries which it touches. No entry is ever removed, so
  * those above an epoch are all that a holder of that epoch lacks.
  *
@@ -40,7 +40,7 @@ public record Topology(
     this(epoch, members, groups, Optional.empty());
   }
 
-  /** A new cluster's chart. */
+  /** A new cluster's topology. */
   public static Topology founding(
       List<ClusterMember> members, List<Integer> directory, ShardMap map) {
     var groups = new ArrayList<ReplicaGroup>();
@@ -71,7 +71,7 @@ public record Topology(
     return settings.map(ClusterSettings::witness).orElse(Witness.NONE);
   }
 
-  /** Only in a whole chart, where ids have no gaps. */
+  /** Only in a whole topology, where ids have no gaps. */
   public Optional<ClusterMember> member(int id) {
     return id >= 0 && id < members.size() ? Optional.of(members.get(id)) : Optional.empty();
   }
@@ -189,7 +189,7 @@ public record Topology(
     return new ShardMap.Owner(shard.id(), left, changed);
   }
 
-  /** The part of this chart that changed after an epoch. */
+  /** The part of this topology that changed after an epoch. */
   public Topology since(long known) {
     return new Topology(
         epoch,
@@ -198,7 +198,7 @@ public record Topology(
         settings.filter(it -> it.epoch() > known));
   }
 
-  /** This chart, brought up to date by the part of a later one that it lacks. */
+  /** This topology, brought up to date by the part of a later one that it lacks. */
   public Topology with(Topology later) {
     return new Topology(
         later.epoch,
@@ -208,7 +208,7 @@ public record Topology(
   }
 
   /**
-   * A hash of a whole chart. Two charts with one epoch differ in it if their histories have
+   * A hash of a whole topology. Two topologies with one epoch differ in it if their histories have
    * diverged, or if one was put together from parts with a gap between them.
    */
   public long fingerprint() {
@@ -234,7 +234,7 @@ public record Topology(
   }
 
   /**
-   * Whether this whole chart can have come from an earlier one by the changes that it shows. The
+   * Whether this whole topology can have come from an earlier one by the changes that it shows. The
    * founding entries are not compared in full, since descriptions may differ in their addresses.
    */
   public boolean descendsFrom(Topology earlier) {

@@ -49,7 +49,7 @@ final class AutoSplitterCheck {
     }
   }
 
-  /** Stands for the node's host, which tells of the chart and takes the requests. */
+  /** Stands for the node's host, which tells of the topology and takes the requests. */
   private static final class Desk implements Machine<Placement.Ask> {
     private final TreeMap<Long, Integer> shardById = new TreeMap<>();
 

@@ -46,7 +46,7 @@ public final class PlacementChecks implements Suite {
           new Move(2, List.of(1, 2)),
           new Unpin(0));
 
-  /** A node loses a replica and gets it back, which is when a late chart is dangerous. */
+  /** A node loses a replica and gets it back, which is when a late topology is dangerous. */
   private static final List<TopologyChange> TO_AND_FRO =
       List.of(
           new Move(0, List.of(2, 1)),

@@ -110,7 +110,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
     return piece;
   }
 
-  /** The same with real tenants, which create all else. Hosts tell these readers of each map. */
+  /** The same with real supervisors, which create all else. Hosts tell these readers of each map. */
   public Piece placementWithTenants(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
     Piece piece =
@@ -160,7 +160,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
         .bind(_ -> new AnyReplicaSupervisor(), Placement.WATCHER);
   }
 
-  /** Nothing runs at these addresses. It is the sending of charts that monitors judge. */
+  /** Nothing runs at these addresses. It is the sending of topologies that monitors judge. */
   public static Piece nobodyWatching() {
     return Piece.model("nobody").bind(_ -> new AnyReplicaSupervisor(), Placement.WATCHER);
   }

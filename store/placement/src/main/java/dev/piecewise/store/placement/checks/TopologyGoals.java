@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 
-/** What the chart must come to, while no node is down. */
+/** What the topology must come to, while no node is down. */
 final class TopologyGoals {
   private TopologyGoals() {}
 

@@ -48,7 +48,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
   private final TreeMap<Long, Request> requests = new TreeMap<>();
   private boolean nodesMaySeemDown = true;
 
-  /** Starts from a chart in which no split is under way. Groups have so many replicas. */
+  /** Starts from a topology in which no split is under way. Groups have so many replicas. */
   public PlacementModel(Topology topology, int replicas) {
     modelTopology = new ModelTopology(topology, replicas);
   }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 public final class PlacementPieces {
   private PlacementPieces() {}
 
-  /** Stands in for placement, with a desk on each node of the chart. */
+  /** Stands in for placement, with a desk on each node of the topology. */
   public static Piece model(Topology topology, int replicas) {
     return atDesks(topology, () -> new PlacementModel(topology, replicas));
   }

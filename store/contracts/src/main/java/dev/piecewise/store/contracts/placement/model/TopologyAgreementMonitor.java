@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * All nodes tell one history: an epoch has one chart, which gives every slot one owner. And a chart
+ * All nodes tell one history: an epoch has one topology, which gives every slot one owner. And a topology
  * is never early: it gives a child its slots only once its parent has said that it has them. A node
  * that has been removed stays so, and is given no replica.
  */
@@ -20,7 +20,7 @@ public final class TopologyAgreementMonitor implements Monitor {
   private final TreeMap<Long, Topology> charts = new TreeMap<>();
   private final TreeSet<Long> splitsDone = new TreeSet<>();
 
-  /** The latest chart that any node has shown, or {@link Topology#NONE}. */
+  /** The latest topology that any node has shown, or {@link Topology#NONE}. */
   public Topology latest() {
     return charts.isEmpty() ? Topology.NONE : charts.get(charts.lastKey());
   }
