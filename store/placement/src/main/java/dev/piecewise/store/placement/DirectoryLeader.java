@@ -24,7 +24,9 @@ final class DirectoryLeader {
     RESEND
   }
 
-  /** A host that waits to hear that the topology is fresh, and the confirmation that will show it. */
+  /**
+   * A host that waits to hear that the topology is fresh, and the confirmation that will show it.
+   */
   private record Doubt(long incarnation, long known, long confirmation) {}
 
   private final PlacementSettings settings;
@@ -105,7 +107,8 @@ final class DirectoryLeader {
     heartbeat.mark().ifPresent(reportedMarks::hear);
     reportedMarks.logNewStarts();
     heartbeat
-        .unsure().or(heartbeat::unlogged)
+        .unsure()
+        .or(heartbeat::unlogged)
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
     if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
@@ -159,9 +162,9 @@ final class DirectoryLeader {
 
   /**
    * A leader that knows less than a host is deposed, and commits nothing more. Or else its log has
-   * lost its end, in a forced recovery. Then it must not go on from the old topology, or hosts would
-   * erase the shards that have moved since. But a host that lacks the present timeline has nothing to
-   * add. It is sent the whole topology, with the proof that it needs to give up its own.
+   * lost its end, in a forced recovery. Then it must not go on from the old topology, or hosts
+   * would erase the shards that have moved since. But a host that lacks the present timeline has
+   * nothing to add. It is sent the whole topology, with the proof that it needs to give up its own.
    */
   void recall(DirectoryProtocol.FullTopology host, Context context) {
     Topology topology = host.chart();

@@ -49,7 +49,8 @@ public final class DirectoryProtocol {
       long ready,
       Optional<Long> unsure,
       List<Integer> kept,
-      Optional<DiskMark> mark, Optional<Long> unlogged)
+      Optional<DiskMark> mark,
+      Optional<Long> unlogged)
       implements ToDirectory {
     public Heartbeat {
       kept = List.copyOf(kept);
@@ -57,8 +58,8 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * Comes before a {@link Heartbeat}, from a host with tables of groups that its topology lacks. The
-   * topology may have gone back to before a split, and its child's id must not be used again.
+   * Comes before a {@link Heartbeat}, from a host with tables of groups that its topology lacks.
+   * The topology may have gone back to before a split, and its child's id must not be used again.
    */
   public record StrayTables(List<Integer> groups) implements ToDirectory {
     public StrayTables {
@@ -69,7 +70,8 @@ public final class DirectoryProtocol {
   public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
 
   /**
-   * The whole topology of a host that has had older {@link TopologyUpdate}, or news of another timeline.
+   * The whole topology of a host that has had older {@link TopologyUpdate}, or news of another
+   * timeline.
    */
   public record FullTopology(int node, long incarnation, Topology chart, TopologyTimelines eras)
       implements ToDirectory {}
@@ -170,7 +172,9 @@ public final class DirectoryProtocol {
     }
   }
 
-  /** From an operator, when no host has a topology: start the directory's replica, to have it read. */
+  /**
+   * From an operator, when no host has a topology: start the directory's replica, to have it read.
+   */
   public record OpenDirectory() implements ToNodeAgent {}
 
   /** From an operator, when no host has a topology: the rows of the directory's best replica. */
@@ -181,8 +185,8 @@ public final class DirectoryProtocol {
   }
 
   /**
-   * From an operator, to one host that has the latest topology, when every replica of the directory is
-   * lost and so nobody else can change that topology: these nodes are to hold it.
+   * From an operator, to one host that has the latest topology, when every replica of the directory
+   * is lost and so nobody else can change that topology: these nodes are to hold it.
    */
   public record ReplaceDirectory(long epoch, List<Integer> members) implements ToNodeAgent {
     public ReplaceDirectory {
@@ -205,7 +209,9 @@ public final class DirectoryProtocol {
     }
   }
 
-  /** A leader among the nodes that the topology gives this shard has just answered the directory. */
+  /**
+   * A leader among the nodes that the topology gives this shard has just answered the directory.
+   */
   public record ShardServing(int shard) implements ToNodeAgent {}
 
   public record ForwardedReply(Ref<Placement.Answer> client, Placement.Answer answer)

@@ -53,7 +53,9 @@ public final class DirectoryRows {
     return rows;
   }
 
-  /** Deletes every entry of a topology but the directory's own, which any other topology overwrites. */
+  /**
+   * Deletes every entry of a topology but the directory's own, which any other topology overwrites.
+   */
   static List<Disk.Change> erasure() {
     return List.of(
         new Disk.DeleteRange(key(MEMBERS, 0), key(MEMBERS, Long.MAX_VALUE)),

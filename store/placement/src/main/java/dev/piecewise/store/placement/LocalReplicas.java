@@ -97,8 +97,8 @@ final class LocalReplicas {
   }
 
   /**
-   * The row to store along with the topology of another history. A group that is being founded there
-   * has no history of its own yet, and so would elect a replica that merely has its id.
+   * The row to store along with the topology of another history. A group that is being founded
+   * there has no history of its own yet, and so would elect a replica that merely has its id.
    */
   Disk.Put abandonNamesakes(Topology topology) {
     held.stream().filter(id -> isFounding(id, topology)).forEach(namesakes::add);
@@ -148,7 +148,9 @@ final class LocalReplicas {
     }
   }
 
-  /** The topology is no older than this start, so the replicas that it lists are not former ones. */
+  /**
+   * The topology is no older than this start, so the replicas that it lists are not former ones.
+   */
   void list(Topology topology, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();

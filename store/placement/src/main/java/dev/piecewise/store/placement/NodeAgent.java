@@ -30,12 +30,13 @@ import java.util.TreeMap;
  * Makes one node's replicas match the topology, tells the node's machines where the shards are, and
  * passes its clients' requests to the directory.
  *
- * <p>Creating a replica is harmless, so any committed topology is reason enough, whoever passes it on.
- * Erasing is not. After a start the disk may be old, and a late topology from between then and now may
- * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
- * has a topology that the directory has proven to be the latest since this start. Any later topology that
- * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
- * surplus replica also stays until the shard is heard to serve, since it may be the last.
+ * <p>Creating a replica is harmless, so any committed topology is reason enough, whoever passes it
+ * on. Erasing is not. After a start the disk may be old, and a late topology from between then and
+ * now may omit a replica that has since come back. So a host erases nothing until it is
+ * <em>sure</em>: it has a topology that the directory has proven to be the latest since this start.
+ * Any later topology that gives it the replica again waits for its {@code ready} before the group
+ * counts on it. A shard's surplus replica also stays until the shard is heard to serve, since it
+ * may be the last.
  *
  * <p>An old disk may also lack writes, or hold a replica of a group that has left this node. Were
  * its peers' disks old too, they would take each other for the group after a power cut. So a
@@ -106,7 +107,9 @@ public final class NodeAgent implements Machine<Object> {
   private boolean sure;
   private long start;
 
-  /** Whether it has stored the topology of another history, and only waits for its node to restart. */
+  /**
+   * Whether it has stored the topology of another history, and only waits for its node to restart.
+   */
   private boolean replaced;
 
   private DiskMarks diskMarks;
@@ -438,7 +441,9 @@ public final class NodeAgent implements Machine<Object> {
     localReplicas.route(map, context);
   }
 
-  /** Acts only on a durable topology, so that a replica which has run is restarted after a crash. */
+  /**
+   * Acts only on a durable topology, so that a replica which has run is restarted after a crash.
+   */
   private void settle(Context context) {
     if (durable != topology.epoch() || topology.equals(Topology.NONE)) {
       return;
@@ -470,8 +475,7 @@ public final class NodeAgent implements Machine<Object> {
         tell(new DirectoryProtocol.StrayTables(strays), context);
       }
     }
-    Optional<Long> unsure =
-        sure ? Optional.empty() : Optional.of(context.incarnation());
+    Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
@@ -482,7 +486,8 @@ public final class NodeAgent implements Machine<Object> {
             ready,
             unsure,
             kept,
-            restartCheck.markToReport(), restartCheck.isLogged() ? Optional.empty() : Optional.of(start)),
+            restartCheck.markToReport(),
+            restartCheck.isLogged() ? Optional.empty() : Optional.of(start)),
         context);
   }
 

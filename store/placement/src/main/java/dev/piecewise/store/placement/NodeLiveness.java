@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * What one leadership has heard from the hosts. It starts out taking nobody for down, except removed
- * nodes, which count as dead.
+ * What one leadership has heard from the hosts. It starts out taking nobody for down, except
+ * removed nodes, which count as dead.
  */
 final class NodeLiveness {
   private final TopologyStore topologyStore;

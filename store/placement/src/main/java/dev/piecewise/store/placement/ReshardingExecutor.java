@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Drives the tasks in the topology. Orders come from the committed topology and carry its epochs, so any
- * leader, even a deposed one, gives the same. Reports are held against the draft, so each counts
- * once.
+ * Drives the tasks in the topology. Orders come from the committed topology and carry its epochs,
+ * so any leader, even a deposed one, gives the same. Reports are held against the draft, so each
+ * counts once.
  */
 final class ReshardingExecutor {
   private final TopologyStore topologyStore;

@@ -174,7 +174,9 @@ final class TopologyStore {
     }
   }
 
-  /** Shards may have obeyed orders that this topology has lost, and ignore any with a lower epoch. */
+  /**
+   * Shards may have obeyed orders that this topology has lost, and ignore any with a lower epoch.
+   */
   void skipEpochs() {
     long epoch = draft.epoch() + Topology.EPOCHS_SKIPPED;
     ClusterMember any = draft.members().getFirst();

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Names the history of a topology, since epochs order only the topologies of one history. The directory
- * begins a timeline after each {@link RecoveryPoint} of its own log, once every node that may hold
- * replicas has shown that it has no later topology. A later topology that turns up afterwards and lacks
- * that timeline is from a history which was abandoned, as when the cluster was put back to a backup.
+ * Names the history of a topology, since epochs order only the topologies of one history. The
+ * directory begins a timeline after each {@link RecoveryPoint} of its own log, once every node that
+ * may hold replicas has shown that it has no later topology. A later topology that turns up
+ * afterwards and lacks that timeline is from a history which was abandoned, as when the cluster was
+ * put back to a backup.
  *
  * @param eras the latest, and the last forced one, oldest first
  */

@@ -124,7 +124,8 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now)), Optional.empty()),
+                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now)),
+                  Optional.empty()),
               context);
         }
       }

@@ -16,7 +16,9 @@ public final class Placement {
   public static final Interface<Ask> DESK = Interface.of("placement desk", Ask.class);
   public static final Interface<Answer> CLIENT = Interface.of("placement client", Answer.class);
 
-  /** Is told each newer topology that its node learns of. Every such topology was once the truth. */
+  /**
+   * Is told each newer topology that its node learns of. Every such topology was once the truth.
+   */
   public static final Interface<Topology> WATCHER = Interface.of("chart watcher", Topology.class);
 
   private Placement() {}

@@ -7,9 +7,9 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
 /**
- * One replica of a group, as its node's host sees it. The host creates a supervisor under the group's
- * name, and the supervisor creates the replica's log, its table and the table's client, which find
- * whatever their disks hold.
+ * One replica of a group, as its node's host sees it. The host creates a supervisor under the
+ * group's name, and the supervisor creates the replica's log, its table and the table's client,
+ * which find whatever their disks hold.
  */
 public final class ReplicaLifecycle {
   public static final Interface<Notice> TENANT = Interface.of("tenant", Notice.class);

@@ -12,9 +12,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * The cluster's nodes and groups, as the directory has logged them. Each change makes a topology with
- * the next epoch, and stamps that on the entries which it touches. No entry is ever removed, so
- * those above an epoch are all that a holder of that epoch lacks.
+ * The cluster's nodes and groups, as the directory has logged them. Each change makes a topology
+ * with the next epoch, and stamps that on the entries which it touches. No entry is ever removed,
+ * so those above an epoch are all that a holder of that epoch lacks.
  *
  * @param members in order of id
  * @param groups in order of id

@@ -10,7 +10,8 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 
 /**
- * Stands for a replica's machines, which take their time to leave, and for whoever reads topologies.
+ * Stands for a replica's machines, which take their time to leave, and for whoever reads
+ * topologies.
  */
 final class AnyReplicaSupervisor implements Machine<Object>, Spontaneous {
   private boolean leaving;

@@ -110,7 +110,9 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
     return piece;
   }
 
-  /** The same with real supervisors, which create all else. Hosts tell these readers of each map. */
+  /**
+   * The same with real supervisors, which create all else. Hosts tell these readers of each map.
+   */
   public Piece placementWithTenants(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
     Piece piece =

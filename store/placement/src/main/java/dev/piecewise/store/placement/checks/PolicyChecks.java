@@ -29,7 +29,8 @@ import java.util.stream.IntStream;
 
 /**
  * Placement could keep all its safety promises by refusing everything and moving nothing. These
- * hold it to what an operator expects as well: sound requests succeed, and the topology ends up right.
+ * hold it to what an operator expects as well: sound requests succeed, and the topology ends up
+ * right.
  */
 final class PolicyChecks {
   /** No run is long enough for it to take a node for down. */

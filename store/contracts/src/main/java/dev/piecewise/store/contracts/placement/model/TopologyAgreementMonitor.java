@@ -12,9 +12,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * All nodes tell one history: an epoch has one topology, which gives every slot one owner. And a topology
- * is never early: it gives a child its slots only once its parent has said that it has them. A node
- * that has been removed stays so, and is given no replica.
+ * All nodes tell one history: an epoch has one topology, which gives every slot one owner. And a
+ * topology is never early: it gives a child its slots only once its parent has said that it has
+ * them. A node that has been removed stays so, and is given no replica.
  */
 public final class TopologyAgreementMonitor implements Monitor {
   private final TreeMap<Long, Topology> charts = new TreeMap<>();
