@@ -647,6 +647,21 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
 | `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
 | `placement.splitter` answers each request | The splitter's handler for that had never run |
+# Disk marks
+
+| Change | Why it is as strict |
+|---|---|
+| `placement.topology-sync` is replaced by five checks `placement.old-disks*` | It let a restart overlook one node with a later topology. They allow none that the directory has told, on any node's old disks |
+| Every check of placement has the witness's model, and a founding with a witness | Nodes are configured so. Bounds, goals and budgets are unchanged |
+| `AbsentNodeTrackerTest` and `RecoveryAdminTest` are deleted | No node is marked absent, and a restart waits for no other node. `RestartCheckTest` and `placement.old-disks.without-the-directory` show that with all others silent |
+| `DrivenDirectory` reports marks and answers as a witness; two tests' settings and `RemovedPeerTest`'s query follow the new fields | No assertion changed |
+| The traces of `store/placement`, and five of `store/proof`, were searched anew | A start takes other steps now. Each breaks the promise that it broke before, but for `reply-to-an-earlier-start`, which is the same mistake in the directory's answer |
+| `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
+| `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
+| The known issues B19, B23, B26, B73 and B135 are deleted, with what only they used of `lib/` | The scripts of B19, B26 and B73 pass. B23's finds that the shard refuses, and B135's can no longer make a node absent. `GrownClusterTest`, `OldDisksTest` and `OldDeathsTest` have the scenes |
+| `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
+| `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
+| The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |
 # Generations
 
 | Change | Why it is as strict |
