@@ -32,10 +32,22 @@ public final class Programs {
    * journal entry covers this use; journal/audit-new-faults.md has the same for the audit.
    */
   public static void require(boolean installed, String debianPackage) {
+    skipUnless(installed, "This test needs Debian's package " + debianPackage + ".");
+  }
+
+  /** The folder that holds a package of {@code package.json}, under the same rule. */
+  static Path requireFromNpm(String name) {
+    Path modules = Path.of("node_modules").toAbsolutePath();
+    skipUnless(
+        Files.isDirectory(modules.resolve(name)),
+        "This test needs " + name + ": run npm ci --prefix testing/system-tests.");
+    return modules;
+  }
+
+  private static void skipUnless(boolean installed, String notice) {
     if (installed) {
       return;
     }
-    String notice = "This test needs Debian's package " + debianPackage + ".";
     if ("true".equals(System.getenv("CI"))) {
       Assertions.fail(notice);
     }
