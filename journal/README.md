@@ -13,7 +13,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) |
-| The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
+| The front door | [A connection](connection.md) · [Pipelines](pipelining.md) · [Merging across shards again](merged-pipelines.md) · [Answering within 2 s](request-deadlines.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [What status may call healthy](status.md) · [Followers that lag](laggards.md) · [Budgets in bytes](byte-budgets.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |
 | Speed | [What the latest fixes cost](cost-of-the-fixes.md) · [Rounds, spaced syncs and the latest figures](rounds.md) · [One core](one-core.md) · [Resends](resends.md) · [Beats and stages](beats.md) · [The figures](speed.md), and [earlier ones](speed-earlier.md) · [An hour](hour.md) · [A fair Ignite](ignite.md) |
@@ -140,7 +140,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B180 | [A member that had missed a move made a quorum with old disks](bug-180-a-member-that-missed-a-move.md) | Fixed |
 | B183 | [`recover` never ended while a split was open](bug-183-recover-waits-for-an-unborn-child.md) | Fixed |
 | B184 | [`recover` erased a split's child, and said nothing](bug-184-recover-erases-a-child.md) | Fixed |
-| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Partly fixed |
+| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Fixed |
 | B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
 | B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Fixed |
@@ -149,9 +149,9 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B191 | [Four verbs told the operator something wrong](bug-191-four-faults-of-the-verbs.md) | Fixed |
 | B192 | [A split at a lower slot hid a lost one, and half of all slots never served again](bug-192-a-lower-split-hides-a-lost-one.md) | Fixed |
 | B193 | [A new child met the table of a forgotten one, where no recovery had been needed](bug-193-a-forgotten-table-without-a-recovery.md) | Fixed |
-| B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | No fix is possible |
+| B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | Fixed while the reply can arrive |
 | B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open |
-| B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
+| B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Partly fixed |

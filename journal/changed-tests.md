@@ -630,3 +630,18 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+# Answering within 2 s: B194, B198, K5
+
+The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
+
+| Change | Why it is as strict |
+|---|---|
+| `CoordinatorTest` waits 1.5 s and 0.5 s where it waited 4 s and 1 s, and 1.5 s in all for a shard to be down | The same assertions, at the new limits |
+| Its tests of stale transactions give the deadline in the request, and see a plain `Prepare`. `aClaimNamesTheGenerationThatItsOwnShardLastToldOf` is gone | The same assertions. The coordinator no longer dates a claim, since no id without a deadline is forgotten |
+| `Rig` and `Crowd` send requests with a deadline | As a connection does. `OverloadTest` is unchanged, and so demands no refusal under the shorter limit |
+| `coordinator.refines.stale-resend` has the deadline in its requests | The same commands, clocks, bounds and marks. The audit now has the deadline too |
+| `WideReadsTest` became part of `DeadlinesTest` | Two of its tests demanded that a crowd's narrow reads and wide writes wait for 30 s, which is now forbidden. All three kinds must be answered in 2 s, and none refused in 1.3 s. Long pipelines must still be served whole, now for all three kinds. The shard is three times as fast, as the limit is a third |
+| `InputAgeTest` asks whether input is from before a pause, and not whether a `TXN` is stale | Each case remains. Input that waited unread for a minute with no pause is now only dated, since its id cannot be forgotten. Four cases are new, one of them on a real socket |
+| `ClientSocketTest` reads the age from the calls, and holds back what follows a wide `MSET` too | The same for the age. The other is the new rule (B126) |
+| `LostCoordinatorTest` resends a write of its first round that has run out of time | It still fails on a refusal or doubt within 1.4 s, or after 5 s, which was the old limit. The fault, the load and all later demands are the same |

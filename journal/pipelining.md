@@ -3,7 +3,7 @@
 A connection's commands must take effect in the order sent. Requests to different shards take effect in any order, so the
 plain way is one at a time, and then a pipeline is no faster than a loop.
 
-Today commands are merged only within one slot. Option 3 was kept until [B165](bug-165-a-pipeline-ties-shards-together.md), which has the present figures.
+Option 3 was kept until [B165](bug-165-a-pipeline-ties-shards-together.md), whose fix merged only within one slot. [merged-pipelines.md](merged-pipelines.md) has the present design and figures.
 
 ## Options
 
