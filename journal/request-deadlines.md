@@ -7,7 +7,7 @@ That is true only once the copy is sent. A node that runs can answer first.
 ## The design
 
 Each `Store.Request` has a deadline in elapsed time. The coordinator begins no attempt after it, withdraws an open one, and says `InDoubt` 450 ms later.
-The connection sets it (`CallDeadlines`), and the coordinator brings it forward to 1.5 s after the request stopped waiting behind its own client's (`Deadline`).
+The connection sets it (`CallDeadlines`), and the coordinator brings it forward to 1.5 s after the request became its client's oldest (`DeadlineTracker`).
 It replaced two narrower rules: the age that only a `TXN` had, and the 4 s that a wide read could wait for a turn.
 
 | Question | Options | Chosen, and why |
@@ -25,6 +25,8 @@ It replaced two narrower rules: the age that only a `TXN` had, and the 4 s that 
 
 - **Admission accepted any delay.** With a shard that served 30 requests a second, ten clients with long pipelines had a third of their later requests time out. Samples were capped at 1 s while the target grew past that, so every answer looked prompt and the limit kept rising.
   We first blamed the test's rate. The accepted delay is now at most 750 ms.
+- **The first version started a request's clock too soon,** when it was admitted or came first in a queue. `HostileClientsTest`'s loader then had refusals in five runs of five on a busy machine, though no reply took over 1 s after the one before.
+  In one run a single doubtful `TXN` had 6,817 more refused, by the limit from arrival. The clock now starts with the client's oldest request, and that limit spares connections without plain writes.
 - **`LostCoordinatorTest` got an `-INDOUBT` with no fault.** Four cold nodes under load on three cores took 1.2 to 2.1 s for their first 20 transactions. That is the price of the shorter limit: a cluster that is this slow now reports doubt where it used to make the client wait.
 
 ## What remains

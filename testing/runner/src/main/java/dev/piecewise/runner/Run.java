@@ -10,14 +10,13 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Works through the queue. No job is ever tried again. */
 final class Run {
   private static final long POLL_MILLIS = 100;
-  private static final int POLLS_FOR_A_WATCH = 10;
+  private static final int POLLS_FOR_A_WATCH = 15;
 
   private final Path root;
   private final RunFolders folders;
@@ -40,11 +39,12 @@ final class Run {
     var scheduler = new Scheduler(machine, jobs);
     Set<String> splitMethods = splitMethods(jobs);
     for (long poll = 0; !scheduler.isDone(); poll++) {
-      for (Optional<Slot> slot = scheduler.next(); slot.isPresent(); slot = scheduler.next()) {
+      long held = running.stream().mapToLong(RunningJob::mebibytes).sum();
+      for (Slot slot : scheduler.startSome(Machine.mebibytesWith(held))) {
         started++;
-        Path log = folders.log(started, slot.get().job());
+        Path log = folders.log(started, slot.job());
         var places = new RunningJob.Places(root, log, folders.scratch().resolve("" + started));
-        running.add(new RunningJob(slot.get(), places, sandbox, splitMethods));
+        running.add(new RunningJob(slot, places, sandbox, splitMethods));
       }
       Thread.sleep(POLL_MILLIS);
       for (RunningJob job : running) {

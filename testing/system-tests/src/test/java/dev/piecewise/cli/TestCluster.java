@@ -2,6 +2,7 @@ package dev.piecewise.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.admin.ClusterFolder;
 import dev.piecewise.store.admin.Exit;
@@ -72,6 +73,15 @@ public final class TestCluster implements AutoCloseable {
     return cluster.folder().data(node);
   }
 
+  public Path witness() {
+    return cluster.folder().witness();
+  }
+
+  /** For the nodes that the cluster was founded with. */
+  public Firewall firewall() {
+    return new Firewall(cluster.config().nodes().stream().map(it -> it.peer().resolve()).toList());
+  }
+
   public Client connect(int node) throws IOException {
     return new Client(cluster.config().node(node).client().resolve(), PATIENCE);
   }
@@ -83,6 +93,10 @@ public final class TestCluster implements AutoCloseable {
 
   public ClusterSecret secret() {
     return cluster.folder().secretFile().read();
+  }
+
+  public Duration retention() {
+    return cluster.config().retention();
   }
 
   public Cluster forClients() {
@@ -133,15 +147,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void pause(int node) {
-    signal("STOP", node);
+    signal("STOP", cluster.process(node).orElseThrow().pid());
   }
 
   public void resume(int node) {
-    signal("CONT", node);
+    signal("CONT", cluster.process(node).orElseThrow().pid());
   }
 
-  private void signal(String name, int node) {
-    String command = "kill -" + name + " " + cluster.process(node).orElseThrow().pid();
+  public static void signal(String name, long pid) {
+    String command = "kill -" + name + " " + pid;
     uninterrupted(
         () -> assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero());
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -30,6 +31,7 @@ public final class Coordinator implements Machine<Object> {
   private final CoordinatorSettings coordinatorSettings;
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator = new AttemptIdGenerator();
+  private final DeadlineTracker deadlines;
   private final AdmissionControl admission;
   private final RequestScheduler requestScheduler;
   private boolean ticking;
@@ -37,9 +39,14 @@ public final class Coordinator implements Machine<Object> {
   public Coordinator(ShardMap map, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
     this.routingTable = new RoutingTable(map, coordinatorSettings);
-    this.admission = new AdmissionControl(routingTable, coordinatorSettings);
+    this.deadlines = new DeadlineTracker(coordinatorSettings);
+    this.admission = new AdmissionControl(routingTable, deadlines, coordinatorSettings);
     this.requestScheduler =
         new RequestScheduler(routingTable, attemptIdGenerator, admission, coordinatorSettings);
+  }
+
+  public static Blueprint blueprint(ShardMap map, CoordinatorSettings coordinatorSettings) {
+    return new Blueprint(INTERFACES, _ -> new Coordinator(map, coordinatorSettings));
   }
 
   /**
@@ -74,6 +81,7 @@ public final class Coordinator implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    deadlines.advance(context);
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Store.Departure(var client) -> admission.refuseWaiting(client, context);
@@ -87,6 +95,7 @@ public final class Coordinator implements Machine<Object> {
   @Override
   public void remind(Object tick, Context context) {
     ticking = false;
+    deadlines.advance(context);
     routingTable.tick(context);
     requestScheduler.tick(context);
     admission.tick(context);
@@ -103,16 +112,12 @@ public final class Coordinator implements Machine<Object> {
   private void hear(Shard.Reply reply, Context context) {
     switch (reply) {
       case Shard.Voted voted -> requestScheduler.hear(voted.attempt(), reply, context);
-      case Shard.VotedWithPosition(var voted, var place) -> {
-        requestScheduler.note(voted.attempt(), place);
-        requestScheduler.hear(voted.attempt(), voted, context);
-      }
+
       case Shard.Forgotten forgotten -> requestScheduler.hear(forgotten.attempt(), reply, context);
       case Shard.Keys keys -> requestScheduler.hear(keys.attempt(), reply, context);
       case Shard.Counted counted -> requestScheduler.hear(counted.attempt(), reply, context);
       case Shard.Sealed(long below) -> attemptIdGenerator.sealed(below);
       case Shard.ClockHint(long millis) -> attemptIdGenerator.heardOfBirth(millis, context);
-      case Shard.GenerationHint(int shard, long generation) -> routingTable.aged(shard, generation);
       case Shard.Overloaded(int shard) -> routingTable.pause(shard);
       case Shard.Rerouted(ShardMap.Range route) -> adopt(routingTable.map().with(route), context);
       case Shard.Relocated(ShardMap.Owner owner) -> adopt(routingTable.map().with(owner), context);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -9,6 +10,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -61,12 +63,15 @@ public final class Participant implements Machine<Object> {
    * @param orphaned those of them that another shard has forgotten. They stay until an operator's
    *     {@link Reconciliation}, unless this leader has been deposed
    * @param waiting the requests that wait for keys
+   * @param permanentIds the outcomes that are kept for ever
    */
-  public record Status(boolean serving, int undecided, int inDoubt, int orphaned, int waiting) {}
+  public record Status(
+      boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
+  private final String fetcher;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -84,10 +89,30 @@ public final class Participant implements Machine<Object> {
 
   /** Takes the map with which the cluster was founded, never a later one. */
   public Participant(ShardMap founding, int shard, ParticipantSettings participantSettings) {
+    this(founding, shard, participantSettings, RecoveryPointFetcher.NAME);
+  }
+
+  private Participant(
+      ShardMap founding, int shard, ParticipantSettings participantSettings, String fetcher) {
+    this.fetcher = fetcher;
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
     this.participantSettings = participantSettings;
+  }
+
+  /**
+   * The participant of whichever shard it is named for.
+   *
+   * @param fetcher the name of the {@link RecoveryPointFetcher} on each of the shard's nodes
+   */
+  public static Blueprint blueprint(
+      ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
+    return new Blueprint(
+        INTERFACES,
+        self ->
+            new Participant(
+                founding, ReplicaGroup.idOf(self.name()), participantSettings, fetcher));
   }
 
   /** The rows of a table whose shard starts out with these keys. An empty table has none. */
@@ -96,7 +121,7 @@ public final class Participant implements Machine<Object> {
     cells.forEach(
         (key, versionedValue) -> rows.put(RowKeys.data(key), new ShardRow.Data(versionedValue)));
     long keys = cells.values().stream().filter(VersionedValue::isPresent).count();
-    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys));
+    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys, 0));
     return rows;
   }
 
@@ -108,7 +133,7 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return shardLeader == null ? new Status(false, 0, 0, 0, 0) : shardLeader.status();
+    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0) : shardLeader.status();
   }
 
   /** The slots for which it answers requests now, if any. */
@@ -152,7 +177,7 @@ public final class Participant implements Machine<Object> {
       return;
     }
     if (message instanceof RecoveryPointCheck.Invalidate(var ends, int node, long round)) {
-      List<Integer> against = shardLeader == null ? List.of() : shardLeader.doubt(ends);
+      List<Integer> against = shardLeader == null ? List.of() : shardLeader.invalidate(ends);
       context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
@@ -185,11 +210,11 @@ public final class Participant implements Machine<Object> {
 
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
-      case Table.BecameLeader(long number) -> {
+      case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
         shardLeader =
             new ShardLeader(
-                new LeaderState(shard, foundedWith, map, number, participantSettings),
+                new LeaderState(shard, foundedWith, map, leadership, fetcher, participantSettings),
                 participantSettings);
         shardLeader.begin(context);
       }
@@ -200,7 +225,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
-      case Table.LeadershipStart leadershipStart -> shardLeader.begins(leadershipStart);
+
       case Table.Torn _ -> shardLeader.onTorn();
       case Table.Written written -> shardLeader.written(written.number(), context);
       case Table.LeadershipConfirmed leadershipConfirmed ->
@@ -311,8 +336,6 @@ public final class Participant implements Machine<Object> {
     return Optional.ofNullable(
         switch (message) {
           case Shard.Prepare prepare -> prepare.client();
-          case Shard.PrepareInGeneration prepareInGeneration ->
-              prepareInGeneration.prepare().client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
           case Shard.Expire expire -> expire.lookup().client();

@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import java.util.TreeMap;
 
 /** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
 final class PrepareHandler {
-  private final int shard;
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
@@ -41,7 +39,6 @@ final class PrepareHandler {
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
-    shard = leaderState.shard;
     rowCache = leaderState.rowCache;
     writePipeline = leaderState.writePipeline;
     slotOwnership = leaderState.slotOwnership;
@@ -221,13 +218,6 @@ final class PrepareHandler {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
       return;
     }
-    if (isOutdated(pendingRequest)) {
-      context.mark("refused a claim of another generation");
-      writePipeline.sendOnceDurable(
-          pendingRequest.client, new Shard.GenerationHint(shard, keyspace.judge().generation()));
-      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
-      return;
-    }
     Vote vote = keyspace.vote(pendingRequest.subtransaction);
     if (pendingRequest.isRead()) {
       answerRead(pendingRequest, vote);
@@ -267,23 +257,15 @@ final class PrepareHandler {
     writePipeline.endOfStep(context);
   }
 
-  /**
-   * Whether the ticket's id may have been forgotten since it was sent. An id becomes old enough for
-   * that only as a generation begins, and nobody can name a generation before it has begun.
-   */
-  private boolean isOutdated(PendingRequest pendingRequest) {
-    VoteEvaluator voteEvaluator = keyspace.judge();
-    return voteEvaluator.mayForget(0)
-        && pendingRequest.generation.orElse(voteEvaluator.generation())
-            != voteEvaluator.generation();
-  }
-
   /** Large results leave in their turn, since that is what paces {@link LargeValueLoader}. */
   private void answerRead(PendingRequest read, Vote vote) {
     if (rowCache.hasLargeRows()) {
       writePipeline.sendOnceConfirmed(read.client, voted(read, vote));
     } else {
-      writePipeline.answerRead(read.client, voted(read, vote));
+      writePipeline.answerRead(
+          read.client,
+          new Shard.Voted(
+              read.attemptId, read.subtransaction.slot(), vote, writePipeline.committedPosition()));
     }
     shardAdmission.finish(read);
   }
@@ -337,7 +319,8 @@ final class PrepareHandler {
     if (asker.face().equals(PeerShard.SHARD)) {
       PeerShard.Message answer =
           vote.isPresent()
-              ? new PeerShard.VoteReport(attemptId, slot, PeerShard.VoteKind.of(vote.get()))
+              ? new PeerShard.VoteReport(
+                  attemptId, slot, PeerShard.VoteKind.of(vote.get()), writePipeline.position())
               : new PeerShard.Forgotten(attemptId, slot);
       writePipeline.sendOnceDurable(asker.as(PeerShard.SHARD), answer);
       return;
@@ -351,7 +334,8 @@ final class PrepareHandler {
       vote = preparedTransactions.unabridged(attemptId);
     }
     if (vote.isPresent()) {
-      writePipeline.sendOnceDurable(client, new Shard.Voted(attemptId, slot, vote.get()));
+      writePipeline.sendOnceDurable(
+          client, new Shard.Voted(attemptId, slot, vote.get(), writePipeline.position()));
     } else {
       context.mark("asked about a forgotten attempt");
       writePipeline.sendOnceDurable(client, new Shard.Forgotten(attemptId, slot));
@@ -367,7 +351,12 @@ final class PrepareHandler {
     return pendingRequest;
   }
 
-  private static Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
-    return new Shard.Voted(pendingRequest.attemptId, pendingRequest.subtransaction.slot(), vote);
+  /** For a message that waits for the changes so far, which include the vote if it is logged. */
+  private Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
+    return new Shard.Voted(
+        pendingRequest.attemptId,
+        pendingRequest.subtransaction.slot(),
+        vote,
+        writePipeline.position());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.table.Table;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Work that takes longer than any one leader lasts. The time is virtual. */
 class ElectionsTest {
   private static final Duration RETENTION = Duration.ofMinutes(10);
-  private static final Duration KEPT = RETENTION.plus(ParticipantSettings.longestWait(RETENTION));
+  private static final Duration KEPT = RETENTION.plus(ParticipantSettings.grace(RETENTION));
   private static final Bytes ID = Bytes.of("b");
   private static final RecordedOutcome OUTCOME =
       new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
@@ -36,23 +37,24 @@ class ElectionsTest {
     electEvery(reignMillis);
     for (int count = 0; count < 8; count++) {
       store.simulation.runFor(Duration.ofMillis(37_013));
-      claim(ID);
+      Bytes row = claimADatedId();
       store.simulation.runFor(KEPT);
-      assertThat(table.rows).containsKey(RowKeys.id(ID));
+      assertThat(table.rows).containsKey(row);
       store.simulation.runFor(KEPT);
-      assertThat(table.rows).doesNotContainKey(RowKeys.id(ID));
+      assertThat(table.rows).doesNotContainKey(row);
     }
   }
 
   @Test
   void aSweepGoesOnWhereTheLastLeaderLeftIt() {
-    claim(ID);
-    var young = new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of());
+    Bytes row = claimADatedId();
+    var young =
+        new ShardRow.OutcomeRecord(OUTCOME, Integer.MAX_VALUE, Optional.empty(), List.of(), false);
     IntStream.range(0, 20_000)
         .forEach(it -> table.rows.put(RowKeys.idsIn(0).from().concat(Bytes.of("" + it)), young));
     electEvery(3_000);
     store.simulation.runFor(KEPT.multipliedBy(2));
-    assertThat(table.rows.containsKey(RowKeys.id(ID))).isFalse();
+    assertThat(table.rows.containsKey(row)).isFalse();
   }
 
   @Test
@@ -95,8 +97,14 @@ class ElectionsTest {
     assertThat(child.rows.get(RowKeys.GENERATION)).isEqualTo(table.rows.get(RowKeys.GENERATION));
   }
 
-  private void claim(Bytes id) {
-    store.run(new Subtransaction(Optional.of(new Subtransaction.IdClaim(id, OUTCOME)), List.of()));
+  /** Returns its row. The deadline is near, so that only the retention time keeps the id. */
+  private Bytes claimADatedId() {
+    long deadline = store.simulation.nowMicros() / 1_000 + 10_000;
+    Bytes id = TransactionIds.dated("{b}", deadline);
+    var claim = new Subtransaction.IdClaim(id, OUTCOME.until(deadline));
+    store.run(new Subtransaction(Optional.of(claim), List.of()));
+    assertThat(table.rows).containsKey(RowKeys.id(id));
+    return RowKeys.id(id);
   }
 
   private void electEvery(int millis) {

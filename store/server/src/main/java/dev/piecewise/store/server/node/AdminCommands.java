@@ -14,7 +14,9 @@ import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.replication.IncarnationRecord;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
+import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,17 +53,27 @@ final class AdminCommands implements AutoCloseable {
   private final ConfigSource configSource;
   private final Path folder;
   private final Node node;
+  private final GenerationAdmin generations;
   private final ChangeSubmitter changeSubmitter;
   private final ProgressHistory history;
+  private final WitnessAdmin witnessAdmin;
   private final Reconciliations reconciliations;
 
-  AdminCommands(ClusterConfig config, ConfigSource configSource, Path folder, Node node) {
+  AdminCommands(
+      ClusterConfig config,
+      ConfigSource configSource,
+      Path folder,
+      Node node,
+      WitnessAccess witnessAccess,
+      GenerationAdmin generations) {
+    this.generations = generations;
     this.configSource = configSource;
     this.config = config;
     this.folder = folder;
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
     history = new ProgressHistory(node);
+    witnessAdmin = new WitnessAdmin(node, witnessAccess, generations.generation());
     reconciliations = new Reconciliations(node);
   }
 
@@ -75,7 +87,12 @@ final class AdminCommands implements AutoCloseable {
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
-      case String it when it.equals("CHANGE") -> change(words.subList(1, words.size()));
+      case String it when it.equals("CHANGE") ->
+          eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
+      case String it when it.equals("WITNESS") ->
+          eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
+      case String it when it.equals("GENERATION") ->
+          inJson(() -> generations.answer(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->
@@ -85,11 +102,10 @@ final class AdminCommands implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<Bytes> change(List<String> words) {
+  /** For work that does not block, and so needs no thread. */
+  private static CompletableFuture<Bytes> eventually(Supplier<CompletableFuture<?>> work) {
     try {
-      return changeSubmitter
-          .ask(words)
-          .thenApply(changeReport -> Bytes.of(Json.write(changeReport)));
+      return work.get().thenApply(value -> Bytes.of(Json.write(value)));
     } catch (NumberFormatException _) {
       return refusal("value is not an integer or out of range");
     } catch (IllegalArgumentException mistake) {
@@ -161,9 +177,10 @@ final class AdminCommands implements AutoCloseable {
         complete,
         node.isDiskHung(),
         host.chart().epoch(),
-        List.of(),
-        List.of(),
+        witnessAdmin.report(host),
         node.heard(),
+        generations.generation().state(),
+        generations.generation().addresses(),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),
         directory,
@@ -180,9 +197,15 @@ final class AdminCommands implements AutoCloseable {
             ? node.inspect(
                 address.as(DirectoryProtocol.DIRECTORY),
                 PlacementDirectory.class,
-                it -> new Duty(it.isServing(), 0, 0))
+                it -> new Duty(it.isServing(), 0, 0, 0))
             : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
-                .thenApply(votes -> new Duty(votes.serving(), votes.undecided(), votes.orphaned()));
+                .thenApply(
+                    votes ->
+                        new Duty(
+                            votes.serving(),
+                            votes.undecided(),
+                            votes.orphaned(),
+                            votes.permanentIds()));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
@@ -197,6 +220,7 @@ final class AdminCommands implements AutoCloseable {
                         history.appliedEarlier(group),
                         duty.join().undecided(),
                         duty.join().orphaned(),
+                        duty.join().permanentIds(),
                         log.join().registrations().stream()
                             .collect(
                                 Collectors.toMap(
@@ -224,5 +248,5 @@ final class AdminCommands implements AutoCloseable {
     history.close();
   }
 
-  private record Duty(boolean serving, int undecided, int orphaned) {}
+  private record Duty(boolean serving, int undecided, int orphaned, long permanentIds) {}
 }
