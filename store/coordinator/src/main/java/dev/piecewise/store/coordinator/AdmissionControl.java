@@ -46,12 +46,11 @@ final class AdmissionControl {
    */
   private static final int UNANSWERED_PER_PERMIT = 16;
 
-  private static final long UNTIMED = Long.MIN_VALUE;
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
   private final CoordinatorSettings coordinatorSettings;
   private final CoordinatorSettings.Admission limits;
-  private final long longestPauseMillis;
+  private final DeadlineTracker deadlines;
   private final RoutingTable routingTable;
   private final LatencyTarget target;
   private final ShedClients shed;
@@ -72,22 +71,20 @@ final class AdmissionControl {
   private int admittedWeight;
   private int waitingWeight;
 
-  /** When this last ran, in elapsed time, since a request with a deadline joined the queues. */
-  private long queuesSeenMillis = UNTIMED;
-
   /** Of all open requests: those that wait, those that run, and those that stand aside. */
   private long openBytes;
 
   /** Rises with each resend that is met, and falls with each transaction that is admitted. */
   private int resendCredit;
 
-  AdmissionControl(RoutingTable routingTable, CoordinatorSettings coordinatorSettings) {
+  AdmissionControl(
+      RoutingTable routingTable,
+      DeadlineTracker deadlines,
+      CoordinatorSettings coordinatorSettings) {
+    this.deadlines = deadlines;
     this.routingTable = routingTable;
     this.coordinatorSettings = coordinatorSettings;
     limits = coordinatorSettings.admission();
-    longestPauseMillis =
-        coordinatorSettings.millisOf(
-            coordinatorSettings.patienceTicks() + coordinatorSettings.withdrawTicks());
     target = new LatencyTarget(limits.slackMillis());
     shed = new ShedClients(limits.shedding().calmTicks());
     cluster = newFirstQueue(coordinatorSettings);
@@ -113,6 +110,7 @@ final class AdmissionControl {
     return admittedWeight == 0
         && waitingWeight == 0
         && openBytes == 0
+        && deadlines.isEmpty()
         && cluster.limit.isIdle()
         && reads.limit.isIdle()
         && sweeps.limit.isIdle()
@@ -137,7 +135,7 @@ final class AdmissionControl {
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
     var open = new OpenRequest(request, coordinatorSettings);
-    open.deadline.startCounting(context);
+    deadlines.opened(open, context);
     openBytes += open.memoryBytes;
     if (open.deadline.hasPassed(context)) {
       refuse(open, "refused: past its deadline", context);
@@ -157,7 +155,6 @@ final class AdmissionControl {
 
   /** A request that has waited and may begin now, or null. */
   OpenRequest next(Context context) {
-    refuseAllAfterAPause(context);
     for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
       AdmissionQueue shard = queueOf(toRecheck.getFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {
@@ -176,24 +173,8 @@ final class AdmissionControl {
   void refuseWaiting(Ref<?> departed, Context context) {
     if (waitingByClient.containsKey(departed)) {
       Consumer<OpenRequest> refuse = refusing("refused: client has gone", context);
-      queues().forEach(queue -> queue.removeAllOf(departed, refuse));
-    }
-  }
-
-  private Stream<AdmissionQueue> queues() {
-    return Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf));
-  }
-
-  /** Also those that wait behind their clients' earlier requests, and whose deadlines are far. */
-  private void refuseAllAfterAPause(Context context) {
-    if (waitingWeight == 0) {
-      queuesSeenMillis = UNTIMED;
-    } else if (queuesSeenMillis != UNTIMED) {
-      long nowMillis = context.elapsedMillis();
-      if (nowMillis - queuesSeenMillis > longestPauseMillis) {
-        queues().forEach(queue -> queue.removeAll(refusing("refused: after a pause", context)));
-      }
-      queuesSeenMillis = nowMillis;
+      Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf))
+          .forEach(queue -> queue.removeAllOf(departed, refuse));
     }
   }
 
@@ -230,6 +211,7 @@ final class AdmissionControl {
   void finish(OpenRequest open) {
     release(open);
     openBytes -= open.memoryBytes;
+    deadlines.ended(open);
   }
 
   /** A read that waits for its key must not keep out the reads of other keys. */
@@ -386,9 +368,6 @@ final class AdmissionControl {
       return;
     }
     context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
-    if (queuesSeenMillis == UNTIMED && open.deadline.isSet()) {
-      queuesSeenMillis = context.elapsedMillis();
-    }
     waitingWeight += open.weight;
     waitingByClient.merge(open.request.client(), 1, Integer::sum);
     queue.add(open);

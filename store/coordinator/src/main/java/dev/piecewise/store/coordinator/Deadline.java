@@ -5,36 +5,28 @@ import dev.piecewise.store.contracts.store.Store;
 
 /**
  * When a request is withdrawn, by the node's elapsed time. Ticks alone would come late on a busy
- * thread, and would not count a pause. The coordinator's patience counts from when the request no
- * longer waits behind others of its client, so a long pipeline is not refused for its length.
+ * thread, and would not count a pause. The coordinator's patience counts once the request is its
+ * client's oldest, so a long pipeline is not refused for its length.
  */
 final class Deadline {
-  private final long givenMillis;
   private final long patienceMillis;
   private long atMillis;
-  private boolean counting;
 
   Deadline(Store.Request request, CoordinatorSettings coordinatorSettings) {
-    givenMillis = request.deadlineMillis();
     patienceMillis = coordinatorSettings.millisOf(coordinatorSettings.patienceTicks());
-    atMillis = givenMillis;
+    atMillis = request.deadlineMillis();
   }
 
   boolean isSet() {
-    return givenMillis != Store.Request.NO_DEADLINE;
+    return atMillis != Store.Request.NO_DEADLINE;
   }
 
-  /** May be repeated. */
-  void startCounting(Context context) {
-    if (isSet() && !counting) {
-      counting = true;
-      atMillis = Math.min(givenMillis, context.elapsedMillis() + patienceMillis);
-    }
+  void startCounting(long nowMillis) {
+    atMillis = Math.min(atMillis, nowMillis + patienceMillis);
   }
 
-  void stopCounting() {
-    counting = false;
-    atMillis = givenMillis;
+  void expire() {
+    atMillis = Store.Request.EXPIRED;
   }
 
   /** Gives it all the coordinator's patience again, unless it has passed. */
