@@ -149,7 +149,10 @@ final class LocalReplicas {
     }
   }
 
-  /** Tells the replicas of these groups that the topology lists them, so that they count in elections. */
+  /**
+   * Tells the replicas of these groups that the topology lists them, so that they count in
+   * elections.
+   */
   void list(Topology topology, IntPredicate groups, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();

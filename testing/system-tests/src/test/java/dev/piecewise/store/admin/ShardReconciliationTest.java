@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -174,10 +173,15 @@ class ShardReconciliationTest {
 
   /** All that a recovery has done if it is killed before it reconciles. */
   private static void forceUpperShard(TestCluster cluster) throws Exception {
-    cluster.await("shard 1 waits for an operator", status -> UPPER_NODES.stream().allMatch(node -> status.nodes().get(node).oldDisk())
-    && upperLogs(cluster).stream().filter(RecoveryState.ReplicaLog::incomplete).count() == UPPER_NODES.size());
+    cluster.await(
+        "shard 1 waits for an operator",
+        status ->
+            UPPER_NODES.stream().allMatch(node -> status.nodes().get(node).oldDisk())
+                && upperLogs(cluster).stream().filter(RecoveryState.ReplicaLog::incomplete).count()
+                    == UPPER_NODES.size());
     var hosts = new RecoveryState.GroupHosts(1, UPPER_NODES, null);
-    RecoveryState.ReplicaLog best = new SurvivingReplicas(hosts, upperLogs(cluster)).best().orElseThrow();
+    RecoveryState.ReplicaLog best =
+        new SurvivingReplicas(hosts, upperLogs(cluster)).best().orElseThrow();
     String order =
         "PIECEWISE RECOVER FORCE 1 %d %d %d 3 4 5"
             .formatted(best.term(), best.stored(), System.currentTimeMillis() << 20);
