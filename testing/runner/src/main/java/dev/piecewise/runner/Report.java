@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** Says how a run goes, on the terminal and in its folder. */
 final class Report {
-  private static final int LINES_OF_A_FAILURE = 25;
+  private static final int LINES_AT_EACH_END = 14;
   private static final int SLOWEST = 10;
 
   private final PrintWriter out;
@@ -60,16 +60,28 @@ final class Report {
             "%s %s %s (%s)"
                 .formatted(clock(), outcome.verdict(), outcome.name(), log.getFileName()));
         if (!outcome.detail().equals(lastDetail)) {
-          outcome
-              .detail()
-              .lines()
-              .filter(line -> !line.matches("\\s+at (org\\.junit|java\\.base).*"))
-              .limit(LINES_OF_A_FAILURE)
-              .forEach(line -> say("      | " + line.substring(0, Math.min(line.length(), 300))));
+          excerpt(outcome.detail()).forEach(line -> say("      | " + line));
         }
         lastDetail = outcome.detail();
       }
     }
+  }
+
+  /** The start and the end, since a long message may have its point in either. */
+  private static List<String> excerpt(String detail) {
+    List<String> lines =
+        detail
+            .lines()
+            .filter(line -> !line.matches("\\s+at (org\\.junit|java\\.base|dev\\.piecewise\\.runner).*"))
+            .map(line -> line.substring(0, Math.min(line.length(), 300)))
+            .toList();
+    if (lines.size() <= 2 * LINES_AT_EACH_END) {
+      return lines;
+    }
+    var ends = new ArrayList<>(lines.subList(0, LINES_AT_EACH_END));
+    ends.add("...");
+    ends.addAll(lines.subList(lines.size() - LINES_AT_EACH_END, lines.size()));
+    return ends;
   }
 
   /** Writes the times after each job, so that a run that is cut short leaves them too. */
