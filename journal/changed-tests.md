@@ -680,3 +680,13 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
 | The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
 | `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |
+
+# For the queue of tests
+
+| Change | Why it is as strict |
+|---|---|
+| `PlantedBugsTest`, the heavy case of `HostileClientsTest` and `TrafficReport` have the tag `long` | None ran by default. The first two were skipped by a property, and a skip now fails CI |
+| A cluster has three cores of its own, where it shared all with up to two others. Its JVM still counts 32 processors | No limit, workload or seed changed, and nodes have as many event loops. A job that other programs starve fails CI |
+| Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
+| Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
+| The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |

@@ -4,6 +4,7 @@ import dev.piecewise.runner.Outcome.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -36,9 +37,7 @@ final class Report {
     out.println(line);
     out.flush();
     try {
-      Files.writeString(
-          folder.resolve("summary.txt"),
-          line + "\n",
+      Files.write(folder.resolve("summary.txt"), (line + "\n").getBytes(StandardCharsets.UTF_8),
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     } catch (IOException failure) {
