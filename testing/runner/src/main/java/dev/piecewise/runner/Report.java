@@ -37,7 +37,9 @@ final class Report {
     out.println(line);
     out.flush();
     try {
-      Files.write(folder.resolve("summary.txt"), (line + "\n").getBytes(StandardCharsets.UTF_8),
+      Files.write(
+          folder.resolve("summary.txt"),
+          (line + "\n").getBytes(StandardCharsets.UTF_8),
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     } catch (IOException failure) {
@@ -71,7 +73,9 @@ final class Report {
     List<String> lines =
         detail
             .lines()
-            .filter(line -> !line.matches("\\s+at (org\\.junit|java\\.base|dev\\.piecewise\\.runner).*"))
+            .filter(
+                line ->
+                    !line.matches("\\s+at (org\\.junit|java\\.base|dev\\.piecewise\\.runner).*"))
             .map(line -> line.substring(0, Math.min(line.length(), 300)))
             .toList();
     if (lines.size() <= 2 * LINES_AT_EACH_END) {

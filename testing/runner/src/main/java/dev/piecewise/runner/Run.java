@@ -63,7 +63,8 @@ final class Run {
 
   private void note(RunningJob job, List<Outcome> outcomes) {
     report.add(outcomes, job.places().log());
-    if (outcomes.stream().anyMatch(outcome -> Set.of(Verdict.FAILED, Verdict.STARVED).contains(outcome.verdict()))) {
+    if (outcomes.stream()
+        .anyMatch(outcome -> Set.of(Verdict.FAILED, Verdict.STARVED).contains(outcome.verdict()))) {
       failed.add(job);
     }
   }
