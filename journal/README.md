@@ -5,7 +5,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 
 | | |
 |---|---|
-| The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
+| The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Nondeterminism at run time](nondeterminism-at-run-time.md) · [A second JVM](second-jvm.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
 | Finding bugs fast | [The pieces against the whole](campaign.md) · [The search](search.md) · [What makes it find more](search-odds.md) · [One explanation](one-explanation.md) · [Stalls](stalls.md) · [Proving the planted bugs](catalogue.md) · [Bugs that nobody chose](mutants.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) · [Stored traces](stored-traces.md) |
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) |
@@ -53,7 +53,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed as far as is possible |
 | B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Fixed |
-| B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
+| B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Fixed |
 | B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |
 | B30 | [An exhaustive search claimed `patience` and `promptly` without checking them](bug-30-patience-was-ignored.md) | Fixed |
 | B31 | [The launcher ignored `assert`, so JUnit's traces did not replay](bug-31-assert-statements.md) | Fixed |

@@ -189,6 +189,8 @@ To exempt the first while no code reads the field would not help, since a clock'
 
 ## What is left
 
+All of this was cured later, when [an agent](nondeterminism-at-run-time.md) and [a second JVM](second-jvm.md) replaced the scan.
+
 `known-issues/run B28` shows each of these, in eleven cases. Each rule that is said to have been tried was built and run.
 
 - **Colliding keys.** Once more than eight keys share a bucket, `HashMap` orders those with equal hash codes by identity, unless they are comparable. Whether keys collide depends on their values, which no scan of types can know.

@@ -630,3 +630,15 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | The store behind `Doorstep` refuses a batch with the key `stuck` | So does the coordinator, which `BatchTest` shows. The two tests of B165 there are unchanged, and still hang if such commands are merged into a plain transaction |
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
+
+# Nondeterminism is caught as it runs: B28
+
+| Change | Why it is as strict |
+|---|---|
+| `OtherJvmTest` and `SuiteOrderTest` expect a `nondeterminism` violation where they expected a `CompositionError`, unless the suite's own code is at fault | The same code is refused, and the same method is named. `OtherJvmTest` now also demands a trace that replays |
+| They and `MisbehavingHandlerTest` expect other words: the draw and not the generator's constructor, the kind of set and not its field, what reflection reached and not `Method.invoke` | Only the words changed. To make a generator, and to use reflection, are now allowed |
+| `norMayAMonitorDraw` expects `inconclusive`, twice, where it expected a violation | The monitor draws only once in a JVM, so no trace could replay. It still may not pass, now also once the number has been drawn |
+| `Finds` calls the handle that it looks up | A handle that is never called cannot change a verdict |
+| `SortsByText` moved among the machines that pass, and `SortsByPartOfTheText` took its place | Its two texts differ, so it does the same in every JVM. The new one has a tie |
+| `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
+| The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |

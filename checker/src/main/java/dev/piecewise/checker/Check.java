@@ -1,7 +1,6 @@
 package dev.piecewise.checker;
 
 import dev.piecewise.checker.drive.Library;
-import dev.piecewise.checker.drive.LibraryReplayer;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.search.Checker;
 import dev.piecewise.checker.search.Replayer;
@@ -36,7 +35,11 @@ public final class Check implements Cloneable {
     CONTROL
   }
 
+  private static final StackWalker CALLERS =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
   private final String name;
+  private Class<? extends Suite> builder;
   private Piece subject;
   private Library library;
   private Piece model;
@@ -59,6 +62,16 @@ public final class Check implements Cloneable {
 
   private Check(String name) {
     this.name = name;
+    builder =
+        CALLERS.walk(
+            frames ->
+                frames
+                    .filter(frame -> frame.getMethodName().equals("checks"))
+                    .map(StackWalker.StackFrame::getDeclaringClass)
+                    .filter(Suite.class::isAssignableFrom)
+                    .<Class<? extends Suite>>map(type -> type.asSubclass(Suite.class))
+                    .reduce((_, outer) -> outer)
+                    .orElse(null));
   }
 
   public static Check named(String name) {
@@ -236,7 +249,7 @@ public final class Check implements Cloneable {
   }
 
   public Result run(Options options) {
-    return Checker.run(this, options);
+    return new Checker(this, options).run();
   }
 
   /** Runs a trace of this check again, step for step. */
@@ -254,13 +267,21 @@ public final class Check implements Cloneable {
   }
 
   private Replay replay(Path trace, Options options, StepMatching matching) {
-    return library == null
-        ? Replayer.replay(this, TraceFile.read(trace), options, matching)
-        : LibraryReplayer.replay(this, TraceFile.read(trace), options);
+    return Replayer.replay(this, TraceFile.read(trace), options, matching);
   }
 
   public String name() {
     return name;
+  }
+
+  /** The suite whose {@code checks} made this, even if it is run without that suite. */
+  public Optional<Class<? extends Suite>> builder() {
+    return Optional.ofNullable(builder);
+  }
+
+  /** For the checker's own use: what this declares, without who built it and who observes it. */
+  public Check declaration() {
+    return observedBy(HandlerListener.NOBODY).change(check -> check.builder = null);
   }
 
   public Kind kind() {

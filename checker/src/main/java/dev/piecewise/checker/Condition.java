@@ -11,6 +11,6 @@ public record Condition(String name, Predicate<View> predicate) {
     // A library's run is watched as a whole, by its own steps.
     return view instanceof StateView
         ? userCallback.call(() -> predicate.test(view))
-        : userCallback.unwatched(() -> predicate.test(view));
+        : userCallback.withoutWatchdog(() -> predicate.test(view));
   }
 }

@@ -39,6 +39,11 @@ public record Violation(Kind kind, String promise, String blames, String detail)
     return kind.name().toLowerCase(Locale.ROOT) + ": " + promise;
   }
 
+  /** Whether it is that some code ran out of memory. */
+  public boolean fillsTheHeap() {
+    return promise.endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
+  }
+
   public Violation blaming(String piece) {
     return new Violation(kind, promise, piece, detail);
   }

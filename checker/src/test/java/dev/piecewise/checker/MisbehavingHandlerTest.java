@@ -80,7 +80,7 @@ class MisbehavingHandlerTest {
   void dependingOnTheOrderOfASetInAMessageIsNamed() {
     assertThat(violationOf(between(() -> new Greeter(Set.of(1, 2)), FirstTaker::new)).promise())
         .startsWith("FirstTaker.receive")
-        .endsWith("is not deterministic");
+        .contains("is not deterministic", "can see the order of");
   }
 
   static final class Summer extends Idle {
@@ -243,7 +243,7 @@ class MisbehavingHandlerTest {
   @Test
   void aConstantSetMayBeAskedButNotIterated() {
     assertThat(violationOf(between(() -> new Greeter("ann"), Chooser::new)).promise())
-        .contains("Chooser.receive can see the order of MisbehavingHandlerTest.NAMES");
+        .contains("Chooser.receive can see the order of a Set.of");
     assertThat(between(() -> new Greeter("ann"), Doorman::new).run(OPTIONS).verdict())
         .isEqualTo(Verdict.EXHAUSTED);
   }

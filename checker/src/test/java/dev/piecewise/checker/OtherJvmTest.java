@@ -15,6 +15,7 @@ import dev.piecewise.checker.drive.Library;
 import dev.piecewise.checker.drive.Run;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
@@ -226,12 +227,12 @@ class OtherJvmTest {
   }
 
   @Test
-  void reflectionIsRefused() {
-    assertRefused(looking(Reflector::new), OPTIONS, "Reflector.receive calls Method.invoke");
+  void whatReflectionReachesIsWatched() {
+    assertRefused(looking(Reflector::new), OPTIONS, "pick " + ORDER);
   }
 
   @Test
-  void thePartsOfACheckWithoutItsSuiteAreReadTogether() {
+  void thePartsOfACheckWithoutItsSuiteAreWatched() {
     assertRefused(
         new SuiteOrderTest.FromAMachineToAPredicate().checks().getFirst(), OPTIONS, ORDER);
     assertRefused(new SuiteOrderTest.FromAMessageToAMonitor().checks().getFirst(), OPTIONS, ORDER);
@@ -244,7 +245,7 @@ class OtherJvmTest {
     assertRefused(
         looking(Idle::new).invariant("the first is positive", _ -> zero < all.iterator().next()),
         OPTIONS,
-        ORDER + " a set or map that the check was given");
+        ORDER);
   }
 
   /** An interface of a library, which its user implements. */
@@ -283,7 +284,7 @@ class OtherJvmTest {
   }
 
   @Test
-  void aDrivenLibraryIsReadHoweverItsDriverIsMade() {
+  void aDrivenLibraryIsWatchedHoweverItsDriverIsMade() {
     assertRefused(driving(Chooser::new), OPTIONS, "pick " + ORDER);
     assertRefused(driving(NamedPeers::new), OPTIONS, "Peers.start " + ORDER);
     assertThat(driving(Peers::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
@@ -309,7 +310,7 @@ class OtherJvmTest {
   }
 
   @Test
-  void toReadALibraryRunsNoneOfIt() {
+  void toWatchALibraryRunsNoMoreOfIt() {
     assertThat(driving(Plain::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
     assertThat(CODEC_WAS_LOADED).isFalse();
   }
@@ -433,7 +434,7 @@ class OtherJvmTest {
 
   @Test
   void soIsOneInALibrary() {
-    assertRefused(driving(Jittery::new), OPTIONS, "calls Random.<init> for a static initializer");
+    assertRefused(driving(Jittery::new), OPTIONS, "calls Random.nextInt for a static initializer");
   }
 
   static final class Token {}
@@ -887,10 +888,11 @@ class OtherJvmTest {
 
   @Test
   void aSuiteMayNotDrawWhatItsChecksAre() {
-    assertRefused(
-        new Drawing().checks().getFirst(),
-        OPTIONS.suite(Drawing.class),
-        "Drawing.checks calls Random.<init>");
+    for (Options options : List.of(OPTIONS.suite(Drawing.class), OPTIONS)) {
+      assertThatThrownBy(() -> new Drawing().checks().getFirst().run(options))
+          .isInstanceOf(CompositionError.class)
+          .hasMessageContaining("Drawing.checks calls Random.nextInt");
+    }
     assertThat(new Seeded().checks().getFirst().run(OPTIONS.suite(Seeded.class)).verdict())
         .isEqualTo(Verdict.EXHAUSTED);
   }
@@ -908,7 +910,12 @@ class OtherJvmTest {
   void norMayAMonitorDraw() {
     Check plain = looking(Idle::new);
     Check check = plain.of(plain.subject().watchedBy("lenient", Lenient::new));
-    assertThat(Fixtures.violationOf(check, OPTIONS).promise()).contains("calls Random.<init>");
+    // The first run draws here, and the second check finds the number drawn already.
+    for (int checks = 0; checks < 2; checks++) {
+      Result result = check.run(OPTIONS);
+      assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(result.summary()).contains("Lenient.observe calls Random.nextInt");
+    }
   }
 
   interface Dice {
@@ -983,7 +990,7 @@ class OtherJvmTest {
     Check plain = looking(Idle::new);
     Check watched = plain.of(plain.subject().watchedBy("dice", WatchesTheDice::new));
     Check injected = new Injecting().checks().getFirst();
-    String why = "roll calls System.currentTimeMillis for a step";
+    String why = "roll calls System.currentTimeMillis";
     return Stream.of(
         dynamicTest("injected", () -> assertRefused(injected, OPTIONS.suite(Injecting.class), why)),
         dynamicTest("constant", () -> assertRefused(looking(RollsAConstant::new), OPTIONS, why)),
@@ -1277,20 +1284,23 @@ class OtherJvmTest {
   static final class Finds extends Reflective {
     @Override
     Object reflect() throws ReflectiveOperationException {
-      return MethodHandles.lookup()
-          .findStatic(Plugin.class, "choose", MethodType.methodType(Object.class));
+      return MethodHandleProxies.asInterfaceInstance(
+              Supplier.class,
+              MethodHandles.lookup()
+                  .findStatic(Plugin.class, "choose", MethodType.methodType(Object.class)))
+          .get();
     }
   }
 
   @TestFactory
-  Stream<DynamicTest> aFieldOrHandleThatALibraryLooksUpByNameIsRead() {
+  Stream<DynamicTest> aFieldOrHandleThatALibraryLooksUpByNameIsWatched() {
     return Stream.of(
         dynamicTest("field", () -> assertRefused(driving(Peeks::new), OPTIONS, "pick " + ORDER)),
         dynamicTest("handle", () -> assertRefused(driving(Finds::new), OPTIONS, "pick " + ORDER)));
   }
 
   @Test
-  void whatALibraryLooksUpByNameIsRead() {
+  void whatALibraryLooksUpByNameIsWatched() {
     assertRefused(driving(Invokes::new), OPTIONS, "pick " + ORDER);
     assertRefused(driving(Loads::new), OPTIONS, "pick " + ORDER);
     assertThat(driving(Greets::new).run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
@@ -1305,16 +1315,15 @@ class OtherJvmTest {
   }
 
   private static void assertRefused(Check check, Options options, String why) {
-    assertThatThrownBy(() -> check.run(options))
-        .isInstanceOf(CompositionError.class)
-        .hasMessageContaining(why);
+    Violation violation = Fixtures.violationOf(check, options);
+    assertThat(violation.kind()).isEqualTo(Violation.Kind.NONDETERMINISM);
+    assertThat(violation.promise()).contains(why);
   }
 
   private static Stream<DynamicTest> refused(List<Supplier<Machine<Object>>> machines, String why) {
     return DynamicTest.stream(
         machines.stream(),
         machine -> machine.get().getClass().getSimpleName(),
-        machine ->
-            assertThat(Fixtures.violationOf(looking(machine), OPTIONS).promise()).contains(why));
+        machine -> assertRefused(looking(machine), OPTIONS, why));
   }
 }

@@ -433,6 +433,15 @@ class SetOrderTest {
     }
   }
 
+  static final class SortsByPartOfTheText extends Looker {
+    final Set<Key> all = new HashSet<>(List.of(new Badge(List.of()), new Badge(List.of(Name.ANN))));
+
+    @Override
+    public void receive(Object message, Context context) {
+      seen = all.stream().sorted(Comparator.comparing(key -> key.toString().charAt(0))).toList();
+    }
+  }
+
   static final class Predicates {
     static Check with(Check check) {
       return check.invariant("one of them is first", _ -> both().iterator().next() > 0);
@@ -496,7 +505,7 @@ class SetOrderTest {
             ThroughATie::new,
             ThroughATieInATree::new,
             InAnInheritedMethod::new,
-            SortsByText::new,
+            SortsByPartOfTheText::new,
             InTheMiddle::new,
             InACopy::new),
         check ->
@@ -591,6 +600,7 @@ class SetOrderTest {
         List.of(
             Asks::new,
             Sorts::new,
+            SortsByText::new,
             Sends::new,
             Keeps::new,
             ReusesAVariable::new,

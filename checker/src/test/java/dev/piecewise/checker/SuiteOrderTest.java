@@ -86,19 +86,22 @@ class SuiteOrderTest {
     }
   }
 
+  @Test
+  void aSuiteWhoseOwnCodeCanSeeTheOrderIsRefused() {
+    assertThatThrownBy(() -> run(new InItsOwnCode()))
+        .isInstanceOf(CompositionError.class)
+        .hasMessageContaining("can see the order of");
+  }
+
   @TestFactory
-  Stream<DynamicTest> aSuiteThatCanSeeTheOrderIsRefused() {
+  Stream<DynamicTest> soIsACheckOfItThatCan() {
     return DynamicTest.stream(
-        Stream.of(
-            new InItsOwnCode(),
-            new BehindNot(),
-            new FromAMachineToAPredicate(),
-            new FromAMessageToAMonitor()),
+        Stream.of(new BehindNot(), new FromAMachineToAPredicate(), new FromAMessageToAMonitor()),
         suite -> suite.getClass().getSimpleName(),
         suite ->
-            assertThatThrownBy(() -> run(suite))
-                .isInstanceOf(CompositionError.class)
-                .hasMessageContaining("can see the order of"));
+            assertThat(run(suite).violation().orElseThrow().headline())
+                .startsWith("nondeterminism")
+                .contains("can see the order of"));
   }
 
   record Harmless() implements Suite {

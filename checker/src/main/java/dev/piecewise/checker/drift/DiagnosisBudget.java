@@ -102,14 +102,14 @@ final class DiagnosisBudget implements AutoCloseable {
   Result run(Check check) {
     return isTimed()
         ? runTogether(List.of(check), 0, false).getFirst()
-        : new Checker(check, options.traces(scratch).progress(_ -> {})).run();
+        : new Checker(check, options.traces(scratch).progress(_ -> {})).runUnconfirmed();
   }
 
   /** Runs checks until this budget ends. Their traces last only as long as the diagnosis. */
   List<Result> runTogether(List<Check> checks, int otherSeed, boolean keepGoing) {
     Options own = options.seed(options.seed() + otherSeed).traces(scratch).progress(_ -> {});
     List<TimeSlicedRunner.Item> items =
-        checks.stream().map(check -> new TimeSlicedRunner.Item(check, own)).toList();
+        checks.stream().map(check -> new TimeSlicedRunner.Item(check, own, false)).toList();
     return new TimeSlicedRunner(items, options.threads(), left(), keepGoing, () -> {}).run(_ -> {});
   }
 

@@ -9,6 +9,8 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
@@ -16,12 +18,17 @@ import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.trace.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** One run of a library on fresh objects. It can only go forward. */
 final class Execution implements Run {
   final List<ExecutionStep> steps = new ArrayList<>();
+
+  /** The library's reads of clocks and generators, such as "Timer.start calls System.nanoTime". */
+  final Set<String> volatileReads = new TreeSet<>();
 
   private final LibraryCheck libraryCheck;
   private final Check check;
@@ -138,11 +145,12 @@ final class Execution implements Run {
     effects = new ArrayList<>();
     steps.add(new ExecutionStep(libraryAction, choices, null));
     bare = new OutOfMemoryTriage.Bare(bare, libraryAction.node, libraryAction.number, choices);
+    Finding finding;
     SearchWorker.enter(libraryCheck.watch(this));
+    NondeterminismDetector.begin(volatileReads);
     try {
       if (driver == null) {
         driver = libraryCheck.library.driver().apply(this);
-        libraryCheck.onDriver.accept(driver);
         view = new DriverView(driver, this);
       }
       sites.get(libraryAction.node).take(libraryAction, driver);
@@ -157,8 +165,15 @@ final class Execution implements Run {
           ViolationFound.thrown(thrown, libraryCheck.library.name(), libraryCheck.library.name())
               .violation);
     } finally {
+      finding = NondeterminismDetector.end();
       SearchWorker.enter(null);
       chooser = null;
+    }
+    if (finding != null) {
+      // It explains whatever else went wrong, and the effects may differ in a replay.
+      effects.clear();
+      String library = libraryCheck.library.name();
+      violation = ViolationFound.nondeterministic(finding, library, library).violation;
     }
     if (written) {
       var entry = new Trace.Entry(name, choices, Step.WHOLE, effects);

@@ -16,7 +16,6 @@ import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** A check of a library, and what all its executions share. */
 final class LibraryCheck {
@@ -25,9 +24,6 @@ final class LibraryCheck {
   final Coverage coverage;
 
   final OutOfMemoryTriage outOfMemoryTriage = new OutOfMemoryTriage(this);
-
-  /** Is told of each driver that is made. */
-  Consumer<Driver> onDriver = _ -> {};
 
   private volatile Execution hanging;
 
@@ -119,6 +115,18 @@ final class LibraryCheck {
       }
     }
     requireEnd(headlineOf(first), second);
+    requireNoneKept(first, second);
+  }
+
+  /**
+   * A clock or generator that only the first of two runs reads has been kept for all later ones.
+   */
+  static void requireNoneKept(Execution first, Execution again) {
+    for (String read : first.volatileReads) {
+      if (!again.volatileReads.contains(read)) {
+        throw unrepeatable(read + " only the first time, and so keeps what it has read.\n");
+      }
+    }
   }
 
   static void requireEnd(String headline, Execution again) {

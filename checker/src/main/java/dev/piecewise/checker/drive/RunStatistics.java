@@ -1,8 +1,12 @@
 package dev.piecewise.checker.drive;
 
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.trace.Trace;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts finished runs, audits some of them, and keeps the first that failed. Thread-safe. */
@@ -17,6 +21,10 @@ final class RunStatistics {
   final LongAdder runs = new LongAdder();
   final LongAdder steps = new LongAdder();
 
+  /** Some runs that were written down, for a second JVM to replay. */
+  final List<Trace> sample = new CopyOnWriteArrayList<>();
+
+  private final Set<String> volatileReads = ConcurrentHashMap.newKeySet();
   private final LibraryCheck libraryCheck;
   private volatile Failure failure;
 
@@ -37,6 +45,12 @@ final class RunStatistics {
       keep(new Failure(run, violation, execution.steps));
     } else if (isAudited(run)) {
       libraryCheck.audit(execution);
+      if (sample.size() < FIRST_AUDITS) {
+        sample.add(new Trace(libraryCheck.check.name(), "", "", LibraryCheck.entriesOf(execution)));
+      }
+    }
+    if (volatileReads.addAll(execution.volatileReads)) {
+      LibraryCheck.requireNoneKept(execution, libraryCheck.repeat(execution.steps));
     }
   }
 

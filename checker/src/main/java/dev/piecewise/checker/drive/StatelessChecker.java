@@ -9,7 +9,6 @@ import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.CpuScheduler;
 import dev.piecewise.checker.step.ResourceLimits;
-import dev.piecewise.checker.step.ScannedProgram;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.WorkerPool;
@@ -17,10 +16,7 @@ import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 
 /** For the checker's own use: runs one check of a library, and says how far it got. */
 public final class StatelessChecker {
@@ -31,9 +27,6 @@ public final class StatelessChecker {
   private final LibraryCheck libraryCheck;
   private final ResourceLimits resourceLimits;
   private final RunStatistics runStatistics;
-
-  /** By the class of a driver, which is known only once one has been made. */
-  private final Map<Class<?>, ScannedProgram> programs = new ConcurrentHashMap<>();
 
   /**
    * Starts the clock.
@@ -50,40 +43,32 @@ public final class StatelessChecker {
     libraryCheck = new LibraryCheck(check);
     resourceLimits = new ResourceLimits(options, share);
     runStatistics = new RunStatistics(libraryCheck);
-    libraryCheck.onDriver =
-        driver -> programs.computeIfAbsent(driver.getClass(), this::beginReading);
   }
 
-  private ScannedProgram beginReading(Class<?> driver) {
-    var scannedProgram =
-        ScannedProgram.ofLibrary(driver, libraryCheck.library.driver().getClass(), options.suite());
-    scannedProgram.isReadBefore(() -> true);
-    return scannedProgram;
-  }
-
-  private void requireDeterministic(BooleanSupplier timeUp) {
-    programs.values().forEach(each -> each.requireDeterministic(check.name(), timeUp));
+  /** Some of the runs that it has made so far. */
+  public List<Trace> sample() {
+    return List.copyOf(runStatistics.sample);
   }
 
   /** Searches, and writes a trace if it finds a violation. */
-  public Result run() {
+  public Result run(Runnable eachSecond) {
     try (var workerPool = new WorkerPool(options)) {
       try {
         workerPool.supervise(
             () -> search(workerPool),
-            () -> options.progress().accept(check.name() + ": " + runStatistics),
+            () -> {
+              options.progress().accept(check.name() + ": " + runStatistics);
+              eachSecond.run();
+            },
             resourceLimits::isTimeUp);
       } catch (OutOfMemoryError _) {
         return workerPool.supervise(this::overflowed);
       }
       if (runStatistics.failure() == null) {
-        requireDeterministic(resourceLimits::isTimeUp);
         return held();
       }
       onViolation.run();
-      Result violated = workerPool.supervise(() -> violated(runStatistics.failure()));
-      requireDeterministic(() -> false);
-      return violated;
+      return workerPool.supervise(() -> violated(runStatistics.failure()));
     } catch (OutOfMemoryError _) {
       return result(
           Verdict.INCONCLUSIVE,

@@ -6,6 +6,7 @@ import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.plant.PlantedReplay;
@@ -36,7 +37,9 @@ public final class CheckTests {
   }
 
   public static Stream<DynamicTest> of(Suite suite, Options options) {
-    Map<String, Check> listed = Suite.byName(suite.checks());
+    // The agent must see the initializers that this sets off.
+    Map<String, Check> listed =
+        NondeterminismDetector.watch(() -> Suite.byName(suite.checks())).value();
     return Stream.concat(
         suite.plans().stream()
             .map(
@@ -56,7 +59,9 @@ public final class CheckTests {
     // This takes seconds, but it calls factories, which may never return.
     Assertions.assertTimeoutPreemptively(
         Duration.ofMinutes(5),
-        () -> new AssumeGuaranteeRules(plan).verifyFor(List.copyOf(running.values())));
+        () ->
+            NondeterminismDetector.watch(
+                () -> new AssumeGuaranteeRules(plan).verifyFor(List.copyOf(running.values()))));
   }
 
   public static Result assertPasses(Check check, Options options) {

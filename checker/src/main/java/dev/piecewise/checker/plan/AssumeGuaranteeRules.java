@@ -96,7 +96,7 @@ public final class AssumeGuaranteeRules {
   /** All that a check declares. A lambda is known by its class and by what it captures. */
   private ObjectSnapshot pictureOf(Check check) {
     try {
-      return ObjectSnapshot.of(check);
+      return ObjectSnapshot.of(check.declaration());
     } catch (CannotCopy e) {
       throw refusal(
           "its check %s cannot be compared with the one that a suite lists by that name. %s"

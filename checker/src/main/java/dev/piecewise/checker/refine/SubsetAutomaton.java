@@ -47,7 +47,7 @@ public final class SubsetAutomaton {
     this.resourceLimits = resourceLimits;
     this.coverage = coverage;
     this.real = real;
-    model = real.model();
+    model = ClosedSystem.ofModel(real.check);
     states = new ModelStates(model);
   }
 

@@ -155,6 +155,14 @@ final class BreadthFirst {
     }
   }
 
+  /** The way to one of the states that are furthest from the start. */
+  List<Step> longestPath() {
+    var packedState = new PackedState();
+    StateBlock last = levels.getLast().getLast();
+    last.forEach(packedState, () -> false);
+    return pathTo(packedState, last);
+  }
+
   /** Finds the way back through the few blocks that each block's states came from. */
   List<Step> pathTo(PackedState packedState, StateBlock stateBlock) {
     var path = new ArrayDeque<List<Step>>();

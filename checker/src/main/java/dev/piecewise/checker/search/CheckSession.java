@@ -31,6 +31,7 @@ final class CheckSession {
   final ResourceLimits resourceLimits;
   final LongAdder schedules = new LongAdder();
   final LongAdder steps = new LongAdder();
+  final RunSample sample = new RunSample();
 
   /** A random run that the model was not found to explain, nor shown not to. Or null. */
   volatile SearchInconclusive unexplained;

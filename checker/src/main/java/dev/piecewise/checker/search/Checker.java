@@ -8,14 +8,16 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.StaticInitializers;
 import dev.piecewise.checker.drive.StatelessChecker;
 import dev.piecewise.checker.packed.InternTables;
+import dev.piecewise.checker.secondjvm.ReplayConfirmation;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.CpuScheduler;
 import dev.piecewise.checker.step.ResourceLimits;
-import dev.piecewise.checker.step.ScannedProgram;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.WorkerPool;
+import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.StepHistory;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 
 /** Runs one check, and says honestly how far it got. */
 public final class Checker {
@@ -41,6 +44,10 @@ public final class Checker {
   private final CpuScheduler.Share share;
 
   private final Runnable onViolation;
+
+  /** Null unless the result is to be confirmed. */
+  private ReplayConfirmation confirmation;
+
   private CheckSession checkSession;
   private volatile BreadthFirst pass;
   private long states;
@@ -66,43 +73,92 @@ public final class Checker {
     this.options = options;
   }
 
-  /**
-   * Runs a check that may have no suite. Its code is then known only as the search meets it, and is
-   * read afterwards.
-   */
-  public static Result run(Check check, Options options) {
-    var checker = new Checker(check, options);
-    Result result = checker.run();
-    if (options.suite() == null && checker.checkSession != null && restsOnDeterminism(result)) {
-      checker.checkSession.closedSystem.program().requireDeterministic(check.name(), () -> false);
+  /** Searches, and has what it finds confirmed in a second JVM. */
+  public Result run() {
+    try (var confirmation = new ReplayConfirmation(check, options, Replayer.class)) {
+      this.confirmation = confirmation;
+      int taints = StaticInitializers.taints().size();
+      Result result = runUnconfirmed();
+      if (result.verdict() == Verdict.SAMPLED && isCalledOff()) {
+        return result;
+      }
+      Result confirmed = confirmation.confirm(result);
+      // A run that set off a spoiled initializer had no hooks for it yet, unlike its repetition.
+      boolean explained =
+          SearchInconclusive.raisesAlarm(confirmed.summary())
+              && StaticInitializers.taints().size() > taints;
+      if (options.time() != null || !(explained || confirmation.sawMore())) {
+        return confirmed;
+      }
+    }
+    return new Checker(check, options, share, onViolation).run();
+  }
+
+  /** The sample of a check that another's violation has stopped is worth no wait. */
+  private boolean isCalledOff() {
+    return share != null && share.isStopped();
+  }
+
+  /** For a search whose result is only a step of other work. */
+  public Result runUnconfirmed() {
+    return check.library().isPresent() ? runLibrary() : runMachines();
+  }
+
+  private Result runLibrary() {
+    var checker = new StatelessChecker(check, options, share, onViolation);
+    Result result = checker.run(() -> pollConfirmation(checker::sample));
+    if (result.verdict().passed()) {
+      handIn(result.verdict(), checker::sample);
     }
     return result;
   }
 
-  public Result run() {
-    if (check.library().isPresent()) {
-      return new StatelessChecker(check, options, share, onViolation).run();
+  private void pollConfirmation(Supplier<List<Trace>> sample) {
+    if (confirmation != null) {
+      confirmation.poll(sample);
     }
+  }
+
+  private void handIn(Verdict verdict, Supplier<List<Trace>> sample) {
+    if (confirmation != null && !(verdict == Verdict.SAMPLED && isCalledOff())) {
+      confirmation.finish(sample);
+    }
+  }
+
+  private List<Trace> writeSample() {
+    return checkSession.sample.traces(check, options, confirmation.timeLeft());
+  }
+
+  private Result runMachines() {
     var resourceLimits = new ResourceLimits(options, share);
     try {
-      if (options.suite() != null) {
-        ScannedProgram.of(options.suite())
-            .requireDeterministic(options.suite().getSimpleName(), resourceLimits::isTimeUp);
+      Result result = searchMachines(resourceLimits);
+      if (result.verdict().passed()) {
+        handIn(result.verdict(), this::writeSample);
       }
-    } catch (SearchInconclusive late) {
-      return new Result(
-          check,
-          Verdict.INCONCLUSIVE,
-          0,
-          0,
-          0,
-          0,
-          0,
-          List.of(),
-          late.getMessage(),
-          Optional.empty(),
-          Optional.empty());
+      return result;
+    } catch (Counterexample found) {
+      return violated(found);
     }
+  }
+
+  private Result violated(Counterexample found) {
+    summarize(null);
+    checkSession.resourceLimits.liftTimeLimit();
+    onViolation.run();
+    try {
+      ConfirmedViolation confirmedViolation = ConfirmedViolation.of(checkSession, found);
+      return result(Verdict.VIOLATED, confirmedViolation.violation(), confirmedViolation.file());
+    } catch (SearchInconclusive unrepeatable) {
+      covered.add(unrepeatable.getMessage());
+      return result(Verdict.INCONCLUSIVE, null, null);
+    } catch (OutOfMemoryError _) {
+      covered.add(ResourceLimits.OUT_OF_MEMORY);
+      return result(Verdict.INCONCLUSIVE, null, null);
+    }
+  }
+
+  private Result searchMachines(ResourceLimits resourceLimits) {
     try (var workerPool = new WorkerPool(options)) {
       checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       if (isOnAgenda() && check.search().samples()) {
@@ -116,20 +172,6 @@ public final class Checker {
       }
       List<String> missing = checkSession.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
-    } catch (Counterexample found) {
-      summarize(null);
-      checkSession.resourceLimits.liftTimeLimit();
-      onViolation.run();
-      try {
-        ConfirmedViolation confirmedViolation = ConfirmedViolation.of(checkSession, found);
-        return result(Verdict.VIOLATED, confirmedViolation.violation(), confirmedViolation.file());
-      } catch (SearchInconclusive unrepeatable) {
-        covered.add(unrepeatable.getMessage());
-        return result(Verdict.INCONCLUSIVE, null, null);
-      } catch (OutOfMemoryError _) {
-        covered.add(ResourceLimits.OUT_OF_MEMORY);
-        return result(Verdict.INCONCLUSIVE, null, null);
-      }
     } catch (SearchInconclusive last) {
       SearchInconclusive searchInconclusive =
           Objects.requireNonNullElse(checkSession.unexplained, last);
@@ -148,12 +190,6 @@ public final class Checker {
       summarize(ResourceLimits.OUT_OF_MEMORY);
       return result(Verdict.INCONCLUSIVE, null, null);
     }
-  }
-
-  /** A pass must hold in every JVM, and a trace must replay in every one. */
-  private static boolean restsOnDeterminism(Result result) {
-    return result.verdict().passed()
-        || result.violation().filter(it -> it.kind() != Violation.Kind.NONDETERMINISM).isPresent();
   }
 
   private boolean isOnAgenda() {
@@ -293,6 +329,9 @@ public final class Checker {
       options.progress().accept(check.name() + ": " + caveat);
     }
     covered.add(caveat);
+    if (confirmation != null) {
+      checkSession.sample.add(pass.longestPath());
+    }
     List<String> cutBy = checkSession.coverage.cutBy();
     covered.add(
         cutBy.isEmpty() ? "no bound cut anything off" : "cut off by " + String.join(", ", cutBy));
@@ -301,6 +340,7 @@ public final class Checker {
 
   private void reportProgress() {
     options.progress().accept(check.name() + ": " + reach());
+    pollConfirmation(this::writeSample);
   }
 
   private String reach() {

@@ -28,6 +28,9 @@ record ConfirmedViolation(Violation violation, Path file) {
   /** However much time is left, the report waits no longer for a shorter trace. */
   private static final int MOST_SECONDS_WHEN_TIMED = 20;
 
+  /** Shortening may overrun by a handler's patience, and the second JVM comes after it. */
+  private static final int SECONDS_FOR_THE_REPLAY = 4;
+
   /** Throws {@link SearchInconclusive} if the run does not repeat. */
   static ConfirmedViolation of(CheckSession checkSession, Counterexample found) {
     Counterexample shown =
@@ -74,7 +77,7 @@ record ConfirmedViolation(Violation violation, Path file) {
         time == null
             ? Double.MAX_VALUE
             : Math.min(
-                time.toMillis() / 1e3,
+                time.toMillis() / 1e3 - SECONDS_FOR_THE_REPLAY,
                 checkSession.resourceLimits.elapsedSeconds() + MOST_SECONDS_WHEN_TIMED);
     var best = new AtomicReference<>(found);
     try (var workerPool = new WorkerPool(checkSession.options)) {
@@ -85,7 +88,7 @@ record ConfirmedViolation(Violation violation, Path file) {
     } catch (Counterexample hang) {
       return hang;
     } catch (SearchInconclusive _) {
-      if (fillsTheHeap(found)) {
+      if (found.violation.fillsTheHeap()) {
         throw new OutOfMemoryError();
       }
       return best.get();
@@ -96,7 +99,7 @@ record ConfirmedViolation(Violation violation, Path file) {
       CheckSession checkSession, Counterexample found, Consumer<Counterexample> onConfirmed) {
     // The audit comes first, since a handler that is not deterministic explains any other symptom.
     Counterexample confirmed = confirm(checkSession, found);
-    if (fillsTheHeap(found)) {
+    if (found.violation.fillsTheHeap()) {
       // Whichever handler runs when a search has filled the heap throws too, but not again.
       if (confirmed == null) {
         throw new OutOfMemoryError();
@@ -108,10 +111,6 @@ record ConfirmedViolation(Violation violation, Path file) {
     onConfirmed.accept(confirmed);
     return Objects.requireNonNullElse(
         confirm(checkSession, new Shrinker(checkSession, confirmed).shrink()), confirmed);
-  }
-
-  private static boolean fillsTheHeap(Counterexample found) {
-    return found.violation.promise().endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }
 
   /** Runs the steps under audit, and returns what goes wrong or null. */

@@ -3,6 +3,9 @@ package dev.piecewise.checker.search;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Replay;
+import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.drive.LibraryReplayer;
+import dev.piecewise.checker.secondjvm.ReplayServer;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
@@ -22,7 +25,23 @@ import java.util.List;
 public final class Replayer {
   private Replayer() {}
 
+  /** The second JVM, which replays what the first has found. */
+  public static void main(String[] none) {
+    ReplayServer.serve(
+        (check, trace, options) -> replay(check, trace, options, StepMatching.EXACT));
+  }
+
+  /** Replays a trace of machines or of a library. */
   public static Replay replay(Check check, Trace trace, Options options, StepMatching matching) {
+    return NondeterminismDetector.untilSettled(
+        () ->
+            check.library().isPresent()
+                ? LibraryReplayer.replay(check, trace, options)
+                : replayMachines(check, trace, options, matching));
+  }
+
+  private static Replay replayMachines(
+      Check check, Trace trace, Options options, StepMatching matching) {
     var replayComparison = new ReplayComparison(trace, matching);
     try (var workerPool = new WorkerPool(options)) {
       var checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));

@@ -163,6 +163,12 @@ final class RunBatch {
           violationFound.violation, (world == null ? way.history() : world.history()).steps());
     }
     int taken = world == null ? 0 : world.history().length() - way.history().length();
+    if (counts
+        && world != null
+        && checkSession.unexplained == null
+        && checkSession.sample.wantsMore()) {
+      checkSession.sample.add(world.history().steps());
+    }
     attempts++;
     checkSession.schedules.add(counts ? 1 : 0);
     checkSession.steps.add(taken);

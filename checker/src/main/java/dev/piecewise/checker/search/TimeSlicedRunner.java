@@ -5,7 +5,6 @@ import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.step.CpuScheduler;
-import dev.piecewise.checker.step.ScannedProgram;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,12 @@ public final class TimeSlicedRunner {
   private static final int LARGE_SEARCHES = 4;
 
   /** A check, and how to run it. Its threads, time and memory are those of the whole agenda. */
-  public record Item(Check check, Options options) {}
+  public record Item(Check check, Options options, boolean reported) {
+    /** One whose result is reported, and so must be confirmed in a second JVM. */
+    public Item(Check check, Options options) {
+      this(check, options, true);
+    }
+  }
 
   private final List<Item> items;
   private final Duration time;
@@ -62,13 +66,6 @@ public final class TimeSlicedRunner {
 
   /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
   public List<Result> run(Consumer<Result> listener) {
-    // The suites are read first, or the searches of the first would slow the reading of the last.
-    items.stream()
-        .filter(item -> item.check.library().isEmpty() && item.options.suite() != null)
-        .forEach(
-            item ->
-                ScannedProgram.of(item.options.suite())
-                    .isReadBefore(() -> !timeLeft().isPositive()));
     var results = new ArrayList<CompletableFuture<Result>>();
     try (var supervisors = Executors.newCachedThreadPool()) {
       for (Item item : items) {
@@ -107,7 +104,8 @@ public final class TimeSlicedRunner {
                 all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
     CpuScheduler.Share share = cpuScheduler.new Share(weightOf(item.check.search()));
     try {
-      Result result = new Checker(item.check, own, share, onViolation).run();
+      var checker = new Checker(item.check, own, share, onViolation);
+      Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
         listener.accept(result);
       }

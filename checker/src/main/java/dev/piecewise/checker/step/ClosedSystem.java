@@ -2,7 +2,6 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
-import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Violation.Kind;
@@ -15,7 +14,6 @@ import dev.piecewise.machine.Ref;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,9 +40,6 @@ public final class ClosedSystem {
   /** Every crash that the faults allow. */
   public final List<StepInput.CrashNode> crashes = new ArrayList<>();
 
-  /** The classes of the machines and monitors that have been made. */
-  private final Set<Class<?>> classes;
-
   private final HidingScope subject;
   private final AtomicInteger secondRunsLeft = new AtomicInteger(SECOND_RUNS_WHEN_EXPLAINING);
   private final Map<Ref<?>, AddressOwner> routes = new ConcurrentHashMap<>();
@@ -53,27 +48,17 @@ public final class ClosedSystem {
 
   /** The check's own pieces. */
   public static ClosedSystem of(Check check) {
-    return new ClosedSystem(check, check.subject(), false, ConcurrentHashMap.newKeySet());
+    return new ClosedSystem(check, check.subject(), false);
   }
 
   /** The check's model, in the place of the piece that should refine it. */
   public static ClosedSystem ofModel(Check check) {
-    return ofModel(check, ConcurrentHashMap.newKeySet());
-  }
-
-  /** The same, and its machines count as part of this one's {@link #program}. */
-  public ClosedSystem model() {
-    return ofModel(check, classes);
-  }
-
-  private static ClosedSystem ofModel(Check check, Set<Class<?>> classes) {
     Piece model = check.model().orElseThrow();
     check.subject().composition().requireSameOutside(model.composition());
-    return new ClosedSystem(check, model, true, classes);
+    return new ClosedSystem(check, model, true);
   }
 
-  private ClosedSystem(Check check, Piece piece, boolean explaining, Set<Class<?>> classes) {
-    this.classes = classes;
+  private ClosedSystem(Check check, Piece piece, boolean explaining) {
     this.check = check;
     this.explaining = explaining;
     composition = check.surrounding(piece).composition();
@@ -108,47 +93,6 @@ public final class ClosedSystem {
   /** A model that only explains is tested for determinism in its first steps, and as a stand-in. */
   boolean wantsSecondRun() {
     return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
-  }
-
-  /**
-   * Throws {@link ViolationFound} if one of the check's predicates can see the JVM's order of a
-   * set.
-   */
-  public void vetPredicates() {
-    predicates().forEach(each -> NondeterminismScanner.requireNone(each.getClass(), "the check"));
-  }
-
-  /** The same for a machine or monitor. */
-  void vet(Class<?> type, String piece) {
-    NondeterminismScanner.requireNone(type, piece);
-    classes.add(type);
-  }
-
-  /** The code that the check has been seen to consist of. */
-  public ScannedProgram program() {
-    Stream<?> factories =
-        Stream.concat(Stream.of(composition), check.model().stream().map(Piece::composition))
-            .flatMap(each -> each.parts().stream())
-            .flatMap(primitivePiece -> primitivePiece.bindings().stream())
-            .map(PrimitivePiece.Binding::factory)
-            .map(it -> it instanceof PrimitivePiece.Sharing sharing ? sharing.maker() : it);
-    return ScannedProgram.ofParts(
-        classes,
-        Stream.of(predicates(), factories, watches.stream().map(Composition.Watch::factory))
-            .flatMap(each -> each)
-            .toList());
-  }
-
-  private Stream<?> predicates() {
-    return Stream.of(
-            check.invariants(),
-            check.goals(),
-            check.finishes(),
-            check.constraints(),
-            check.damageGuards(),
-            check.readiness())
-        .flatMap(List::stream)
-        .map(Condition::predicate);
   }
 
   public String nameOf(int part) {

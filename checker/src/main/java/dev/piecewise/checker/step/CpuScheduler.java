@@ -57,7 +57,7 @@ public final class CpuScheduler {
       }
     }
 
-    boolean isStopped() {
+    public boolean isStopped() {
       return stopped;
     }
 

@@ -66,7 +66,10 @@ public record DeterminismCheck(MachineState after, ObjectSnapshot frozen, Handle
       return again.sameAs(choices)
           && other.emissions.equals(reaction.emissions)
           && machineState.freeze(closedSystem, home).equals(frozen);
-    } catch (ViolationFound _) {
+    } catch (ViolationFound violationFound) {
+      if (violationFound.isFinding()) {
+        throw violationFound;
+      }
       return false;
     }
   }

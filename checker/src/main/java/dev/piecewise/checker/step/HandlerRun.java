@@ -4,6 +4,8 @@ import static dev.piecewise.checker.step.StepInput.kindOf;
 
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
@@ -64,12 +66,20 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       boolean audited) {
     var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
     SearchWorker.enter(handlerRun);
+    NondeterminismDetector.begin(null);
+    Throwable thrown = null;
     try {
       handlerRun.dispatch();
     } catch (RuntimeException | Error e) {
-      throw ViolationFound.thrown(e, handlerRun.handler(), handlerRun.piece());
-    } finally {
-      SearchWorker.enter(null);
+      thrown = e;
+    }
+    Finding finding = NondeterminismDetector.end();
+    SearchWorker.enter(null);
+    // A finding explains whatever else went wrong.
+    if (finding != null) {
+      throw ViolationFound.nondeterministic(finding, handlerRun.handler(), handlerRun.piece());
+    } else if (thrown != null) {
+      throw ViolationFound.thrown(thrown, handlerRun.handler(), handlerRun.piece());
     }
     if (handlerRun.stopping) {
       machineState.stop();

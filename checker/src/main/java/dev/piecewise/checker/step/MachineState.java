@@ -85,9 +85,6 @@ public final class MachineState {
       userCallback.unwatched(
           () -> {
             requireUnshared(machine, another, closedSystem.nameOf(home.part()));
-            closedSystem.vet(machine.getClass(), closedSystem.nameOf(home.part()));
-            NondeterminismScanner.requireNone(
-                home.binding().factory().getClass(), closedSystem.nameOf(home.part()));
             return null;
           });
       home.vetted = true;

@@ -20,7 +20,6 @@ public final class Monitors {
               () -> "the factory of the monitor \"" + watch.name() + "\"",
               () -> closedSystem.composition.name(watch.scope()));
       all.add(userCallback.call(watch.factory()));
-      closedSystem.vet(all.getLast().getClass(), closedSystem.composition.name(watch.scope()));
     }
   }
 

@@ -1,14 +1,13 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.agent.WatchedThread;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** A thread that runs users' handlers, and shows its {@link WorkerPool} which one. */
-public final class SearchWorker extends Thread {
+public final class SearchWorker extends WatchedThread {
   static final String ABANDONED = "was still at work long after its time, and was abandoned";
-
-  private static final long STACK_BYTES = 8 << 20;
 
   final AtomicReference<WatchedCall> running = new AtomicReference<>();
 
@@ -21,9 +20,7 @@ public final class SearchWorker extends Thread {
   private volatile boolean abandoned;
 
   SearchWorker(Runnable task) {
-    super(null, task, "piecewise-search", STACK_BYTES);
-    // A handler that never returns cannot be stopped, and must not keep the JVM alive.
-    setDaemon(true);
+    super(task, "piecewise-search");
   }
 
   void abandon() {

@@ -2,6 +2,8 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import java.util.function.Supplier;
 
 /**
@@ -18,7 +20,7 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
       SearchWorker.enter(this);
     }
     try {
-      return unwatched(code);
+      return withoutWatchdog(code);
     } finally {
       if (outermost) {
         SearchWorker.enter(null);
@@ -26,7 +28,32 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
     }
   }
 
-  public <T> T unwatched(Supplier<T> code) {
+  /** The same, but the watchdog for hangs is not told of it. */
+  public <T> T withoutWatchdog(Supplier<T> code) {
+    if (NondeterminismDetector.isWatching()) {
+      return unwatched(code);
+    }
+    NondeterminismDetector.begin(null);
+    T value;
+    try {
+      value = unwatched(code);
+    } catch (RuntimeException | Error thrown) {
+      requireNoFinding();
+      throw thrown;
+    }
+    requireNoFinding();
+    return value;
+  }
+
+  private void requireNoFinding() {
+    Finding finding = NondeterminismDetector.end();
+    if (finding != null) {
+      throw ViolationFound.nondeterministic(finding, what.get(), piece.get());
+    }
+  }
+
+  /** For the checker's own work on a user's objects, which may throw as well. */
+  <T> T unwatched(Supplier<T> code) {
     try {
       return code.get();
     } catch (CompositionError misuse) {

@@ -2,6 +2,7 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.agent.Finding;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Require;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 /** Carries a violation from where it is noticed to the search. */
 public final class ViolationFound extends RuntimeException {
   private static final int FRAMES_SHOWN = 6;
+  private static final String NOT_DETERMINISTIC = " is not deterministic: ";
 
   public final transient Violation violation;
 
@@ -26,6 +28,17 @@ public final class ViolationFound extends RuntimeException {
     super(violation.headline(), null, false, false);
     this.violation = violation;
     this.ofSender = ofSender;
+  }
+
+  /** What it means that the agent saw a user's code do something that rests on the JVM. */
+  public static ViolationFound nondeterministic(Finding finding, String handler, String piece) {
+    return new ViolationFound(
+        Kind.NONDETERMINISM, handler + NOT_DETERMINISTIC + finding.what(), piece, finding.detail());
+  }
+
+  boolean isFinding() {
+    return violation.kind() == Kind.NONDETERMINISM
+        && violation.promise().contains(NOT_DETERMINISTIC);
   }
 
   /** What it means that a user's code threw. */

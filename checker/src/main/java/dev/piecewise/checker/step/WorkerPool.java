@@ -1,6 +1,7 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.agent.Agent;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +33,7 @@ public final class WorkerPool implements AutoCloseable {
   private volatile boolean stopped;
 
   public WorkerPool(Options options) {
+    Agent.install();
     this.options = options;
     pool =
         Executors.newCachedThreadPool(

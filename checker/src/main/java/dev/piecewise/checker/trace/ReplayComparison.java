@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 /** Compares a run with the trace that it follows, and tells where it first went differently. */
 public final class ReplayComparison {
   private static final int MOST_ALTERNATIVES_SHOWN = 6;
+  private static final String DIVERGES = "The replay diverges at step ";
+  private static final String GAVE_UP = "The checker gave up: ";
 
   private final Trace trace;
   private final StepMatching matching;
@@ -67,13 +69,22 @@ public final class ReplayComparison {
   }
 
   public Replay undecided(String why) {
-    return end(Replay.Outcome.UNDECIDED, null, "The checker gave up: " + why + ".");
+    return end(Replay.Outcome.UNDECIDED, null, GAVE_UP + why + ".");
+  }
+
+  /** A report without the steps that went as before. */
+  public static String endOf(Replay replay) {
+    String report = "\n\n" + replay.report();
+    int last = Math.max(report.indexOf("\n\n" + DIVERGES), report.indexOf("\n\n" + GAVE_UP));
+    return last < 0
+        ? "nothing goes wrong after the last step, which is step " + replay.step() + "."
+        : "t" + report.substring(last + 3);
   }
 
   private void diverge(String how) {
     if (divergence == null) {
       divergedAt = step;
-      divergence = "The replay diverges at step " + step + ": " + how;
+      divergence = DIVERGES + step + ": " + how;
     }
   }
 

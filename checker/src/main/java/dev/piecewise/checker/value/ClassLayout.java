@@ -174,7 +174,8 @@ final class ClassLayout {
     for (Class<?> each = type;
         each != Object.class && each != Record.class;
         each = each.getSuperclass()) {
-      if (!each.getModule().isOpen(each.getPackageName(), ClassLayout.class.getModule())) {
+      if (each.getClassLoader() == null
+          || !each.getModule().isOpen(each.getPackageName(), ClassLayout.class.getModule())) {
         return Kind.UNSUPPORTED;
       }
     }
@@ -197,13 +198,6 @@ final class ClassLayout {
     } catch (NoSuchMethodException e) {
       throw new AssertionError(e);
     }
-  }
-
-  /** The fields that an enum adds, if it is open to reflection. */
-  static Field[] fieldsOf(Enum<?> constant) {
-    return Stream.of(constant.getDeclaringClass().getDeclaredFields())
-        .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
-        .toArray(Field[]::new);
   }
 
   private static Field[] fieldsOf(Class<?> type) {
@@ -241,12 +235,8 @@ final class ClassLayout {
   }
 
   Object get(Object object, int field) {
-    return get(object, fields[field]);
-  }
-
-  static Object get(Object object, Field field) {
     try {
-      return field.get(object);
+      return fields[field].get(object);
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);
     }

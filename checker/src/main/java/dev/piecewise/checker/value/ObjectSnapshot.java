@@ -13,6 +13,9 @@ public final class ObjectSnapshot {
   /** Begins a compound object. The shape is null for containers, whose exact class is no matter. */
   record Open(ClassLayout.Kind kind, ClassLayout shape, int parts) {}
 
+  /** Goes before a hash set or map that was filled in an order which is up to the JVM. */
+  record FilledInJvmOrder() {}
+
   /** Stands for a mutable object that was seen before. */
   record Again(int index) {}
 

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.value;
 
+import dev.piecewise.checker.agent.UnorderedStandIn;
 import dev.piecewise.checker.value.ClassLayout.Kind;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
@@ -106,6 +107,10 @@ final class SnapshotReader {
     Object token = tokens[position++];
     if (token instanceof ObjectSnapshot.Open open) {
       return build(open);
+    } else if (token instanceof ObjectSnapshot.FilledInJvmOrder) {
+      var standIn = (UnorderedStandIn) next();
+      standIn.takeJvmOrder();
+      return standIn;
     } else if (token instanceof ObjectSnapshot.Again again) {
       backReferences++;
       return seen.get(again.index());

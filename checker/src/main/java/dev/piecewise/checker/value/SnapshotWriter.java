@@ -1,5 +1,6 @@
 package dev.piecewise.checker.value;
 
+import dev.piecewise.checker.agent.IterationOrder;
 import dev.piecewise.checker.value.ClassLayout.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -142,6 +143,10 @@ final class SnapshotWriter {
 
   private void addMutable(Object object, ClassLayout classLayout) {
     Kind kind = classLayout.kind;
+    if ((kind == Kind.HASH_SET || kind == Kind.HASH_MAP)
+        && IterationOrder.wasFilledInJvmOrder(object)) {
+      tokens.add(new ObjectSnapshot.FilledInJvmOrder());
+    }
     switch (kind) {
       case OBJECT -> {
         tokens.add(new ObjectSnapshot.Open(kind, classLayout, classLayout.fields.length));

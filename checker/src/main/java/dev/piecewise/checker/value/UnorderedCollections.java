@@ -1,12 +1,16 @@
 package dev.piecewise.checker.value;
 
+import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.agent.UnorderedStandIn;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,27 +37,67 @@ final class UnorderedCollections {
     return size > 1 && classLayout.type.getNestHost() != UnorderedCollections.class;
   }
 
-  static class MutableSet extends LinkedHashSet<Object> {}
+  static class MutableSet extends LinkedHashSet<Object> implements UnorderedStandIn {
+    private boolean hasJvmOrder;
 
-  static class MutableMap extends LinkedHashMap<Object, Object> {}
+    @Override
+    public boolean hasJvmOrder() {
+      return hasJvmOrder;
+    }
+
+    @Override
+    public void takeJvmOrder() {
+      hasJvmOrder = true;
+    }
+
+    Iterator<Object> ordered() {
+      return super.iterator();
+    }
+
+    @Override
+    public final Iterator<Object> iterator() {
+      NondeterminismDetector.iterates(this);
+      return ordered();
+    }
+
+    @Override
+    public final Object[] toArray() {
+      return toList().toArray();
+    }
+
+    @Override
+    public final <T> T[] toArray(T[] array) {
+      return toList().toArray(array);
+    }
+
+    private List<Object> toList() {
+      var list = new ArrayList<Object>(size());
+      iterator().forEachRemaining(list::add);
+      return list;
+    }
+  }
+
+  static class MutableMap extends LinkedHashMap<Object, Object> implements UnorderedStandIn {
+    private boolean hasJvmOrder;
+
+    @Override
+    public boolean hasJvmOrder() {
+      return hasJvmOrder;
+    }
+
+    @Override
+    public void takeJvmOrder() {
+      hasJvmOrder = true;
+    }
+  }
 
   /**
    * It iterates from the last to the first, so that what a handler adds is in another order too.
    */
   static final class BackwardSet extends MutableSet {
     @Override
-    public Iterator<Object> iterator() {
+    Iterator<Object> ordered() {
       return reversed().iterator();
-    }
-
-    @Override
-    public Object[] toArray() {
-      return reversed().toArray();
-    }
-
-    @Override
-    public <T> T[] toArray(T[] array) {
-      return reversed().toArray(array);
     }
   }
 
@@ -86,7 +130,7 @@ final class UnorderedCollections {
   }
 
   /** As strict as {@code Set.of}: it refuses null, and mutators that would change nothing. */
-  static final class FixedSet extends AbstractSet<Object> {
+  static final class FixedSet extends AbstractSet<Object> implements UnorderedStandIn {
     private final Set<Object> elements;
 
     FixedSet(Collection<?> ordered) {
@@ -94,7 +138,13 @@ final class UnorderedCollections {
     }
 
     @Override
+    public boolean hasJvmOrder() {
+      return true;
+    }
+
+    @Override
     public Iterator<Object> iterator() {
+      NondeterminismDetector.iterates(this);
       return elements.iterator();
     }
 
@@ -143,7 +193,8 @@ final class UnorderedCollections {
   static final class FixedMap extends AbstractMap<Object, Object> {
     private final Map<Object, Object> entries;
 
-    FixedMap(Map<Object, Object> ordered) {
+    FixedMap(MutableMap ordered) {
+      ordered.takeJvmOrder();
       entries = Collections.unmodifiableMap(ordered);
     }
 

@@ -1,27 +1,21 @@
 package dev.piecewise.checker.value;
 
 import dev.piecewise.machine.Ref;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What can be done with any deeply immutable value: test, order, print and rewrite it. */
 public final class Values {
@@ -32,45 +26,6 @@ public final class Values {
   /** The class of some part that is not immutable, or null if this is a value. */
   public static Class<?> mutablePart(Object value) {
     return obstacle(value, true);
-  }
-
-  /**
-   * Visits each set or map in an object graph that may iterate differently in another JVM.
-   *
-   * @param visitor gets the nearest field that leads to it, or null if none does, and whether it
-   *     lies inside a collection or array there
-   */
-  public static void forEachUnordered(Object root, BiConsumer<Field, Boolean> visitor) {
-    forEachUnordered(root, null, false, new IdentityHashMap<>(), visitor);
-  }
-
-  private static void forEachUnordered(
-      Object object,
-      Field holder,
-      boolean nested,
-      IdentityHashMap<Object, Set<Field>> seen,
-      BiConsumer<Field, Boolean> visitor) {
-    if (object == null || !seen.computeIfAbsent(object, _ -> new HashSet<>()).add(holder)) {
-      return;
-    }
-    ClassLayout classLayout = ClassLayout.of(object);
-    if (UnorderedCollections.isUnruly(object, classLayout)) {
-      visitor.accept(holder, nested);
-    }
-    Stream<?> elements =
-        switch (object) {
-          case Collection<?> all -> all.stream();
-          case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
-          case Optional<?> optional -> optional.stream();
-          case Object[] array -> Stream.of(array);
-          default -> Stream.empty();
-        };
-    elements.forEach(each -> forEachUnordered(each, holder, true, seen, visitor));
-    Field[] fields =
-        object instanceof Enum<?> constant ? ClassLayout.fieldsOf(constant) : classLayout.fields;
-    for (Field field : fields) {
-      forEachUnordered(ClassLayout.get(object, field), field, false, seen, visitor);
-    }
   }
 
   /** Whether this is a value with nothing inside whose order is left open. */
@@ -188,7 +143,7 @@ public final class Values {
       case FIXED_LIST -> List.copyOf(parts);
       case FIXED_SET -> new UnorderedCollections.FixedSet(backwards ? parts.reversed() : parts);
       case FIXED_MAP -> {
-        var map = new LinkedHashMap<>();
+        var map = new UnorderedCollections.MutableMap();
         fill(map, parts, backwards);
         yield new UnorderedCollections.FixedMap(map);
       }

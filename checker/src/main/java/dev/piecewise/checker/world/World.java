@@ -95,7 +95,6 @@ public final class World extends StateView {
     inFlight = new InFlight(closedSystem.check.faults().network());
     SearchWorker.whereabouts(this::stepsEndingIn);
     try {
-      closedSystem.vetPredicates();
       monitors = new Monitors(closedSystem);
       closedSystem.roots.forEach(home -> changed(resident(home)));
       refinementState = start.get();

@@ -153,7 +153,7 @@ class SameVerdictsTest {
 
   private static Result run(
       String how, Scenario scenario, Check check, Options options, Verdict... allowed) {
-    Result result = check.run(options);
+    Result result = Trials.run(check, options, options.seed());
     assertThat(result.verdict())
         .as("%s search of %s%n%s", how, scenario, result.report())
         .isIn((Object[]) allowed);
@@ -171,15 +171,14 @@ class SameVerdictsTest {
 
   private static Set<Snapshot> reached(Scenario scenario, Check check, Options options) {
     Set<Snapshot> reached = ConcurrentHashMap.newKeySet();
-    Result result =
-        check
-            .invariant(
-                "is noted",
-                view -> {
-                  reached.add(Translation.snapshot(scenario, view));
-                  return true;
-                })
-            .run(options);
+    Check noting =
+        check.invariant(
+            "is noted",
+            view -> {
+              reached.add(Translation.snapshot(scenario, view));
+              return true;
+            });
+    Result result = Trials.run(noting, options, options.seed());
     assertThat(result.verdict().passed()).as("%s%n%s", scenario, result.report()).isTrue();
     return reached;
   }

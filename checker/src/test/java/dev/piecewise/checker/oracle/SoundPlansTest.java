@@ -54,7 +54,7 @@ class SoundPlansTest {
     Options options =
         Options.standard().threads(1).memoryBytes(1 << 20).traces(traces.resolve("seed-" + seed));
     for (Check check : plan.checks()) {
-      Verdict verdict = check.run(options).verdict();
+      Verdict verdict = Trials.run(check, options, seed).verdict();
       if (verdict == Verdict.INCONCLUSIVE) {
         return "inconclusive";
       }

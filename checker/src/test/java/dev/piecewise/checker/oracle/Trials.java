@@ -1,6 +1,10 @@
 package dev.piecewise.checker.oracle;
 
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
 import dev.piecewise.checker.oracle.naive.TooBig;
+import dev.piecewise.checker.search.Checker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.function.LongFunction;
 /** Runs one trial for each seed, and counts the words with which they say how they ended. */
 final class Trials {
 
+  private static final int SEEDS_FOR_EACH_CONFIRMED = 25;
   private static final int THREADS = 4;
 
   private record Failure(long seed, Throwable cause) {}
@@ -40,6 +45,13 @@ final class Trials {
           first.cause());
     }
     return trials;
+  }
+
+  /** One second JVM could not keep up with all the trials, so it confirms those of some seeds. */
+  static Result run(Check check, Options options, long seed) {
+    return seed % SEEDS_FOR_EACH_CONFIRMED == 0
+        ? check.run(options)
+        : new Checker(check, options).runUnconfirmed();
   }
 
   int count(String ending) {

@@ -11,6 +11,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.drift.OverApproximation;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
@@ -155,7 +156,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       throw new Exit(Exit.BAD_INPUT, "--threads must be at least 1.");
     }
     try {
-      var catalogue = new Catalogue(Suite.all());
+      Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
       List<Catalogue.Entry> selected =
           list && names.isEmpty() && !whole
               ? catalogue.all()
@@ -179,6 +180,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     } catch (CompositionError error) {
       throw new Exit(Exit.FAILED, error.getMessage());
     }
+  }
+
+  /** Runs code that may set off the suites' initializers, which the agent must see. */
+  private <T> T watched(Supplier<T> code) {
+    return list ? code.get() : NondeterminismDetector.watch(code).value();
   }
 
   private boolean hasLongTime() {
@@ -235,7 +241,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
             plans.stream().map(plan -> new AssumeGuaranteeRules(plan).verifyFor(running)).toList();
     // It calls factories, which may never return. Against the clock the searches do not wait for
     // it.
-    var arguments = CompletableFuture.supplyAsync(verify);
+    var arguments = CompletableFuture.supplyAsync(() -> watched(verify));
     if (time == null) {
       awaited(arguments, PATIENCE_WITH_PLANS);
     }

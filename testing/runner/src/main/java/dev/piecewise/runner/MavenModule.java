@@ -39,6 +39,7 @@ record MavenModule(Path root, String name) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-ea", "-Xmx8g", "-Xms256m", "-XX:+UseParallelGC"));
+    command.add("-XX:+EnableDynamicAgentLoading");
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-Dpiecewise.root=" + root);

@@ -1,0 +1,33 @@
+package dev.piecewise.checker.agent;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+
+/**
+ * Passes hooks on to the detector of the current thread. No other class may name {@link Hooks}, or
+ * its own loader could define it before the boot loader has.
+ */
+final class HookListener extends Hooks {
+  private HookListener() {}
+
+  static void install() {
+    // The first hook must not load classes, since loading fires hooks.
+    var listener = new HookListener();
+    NondeterminismDetector.prepare();
+    listener.onTrap(null, null, 0);
+    listener.listen();
+  }
+
+  @Override
+  protected Object onTrap(Object subject, Object detail, int trap) {
+    return Thread.currentThread() instanceof WatchedThread thread
+        ? thread.detector.onTrap(subject, detail, trap)
+        : subject;
+  }
+
+  @Override
+  protected MethodHandle onMethodReference(MethodHandles.Lookup caller, MethodHandle target)
+      throws ReflectiveOperationException {
+    return MethodReferences.watched(caller, target);
+  }
+}

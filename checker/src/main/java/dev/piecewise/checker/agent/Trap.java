@@ -1,0 +1,59 @@
+package dev.piecewise.checker.agent;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+
+/** What a hook tells of. Each has a subject, and some have a detail. */
+enum Trap {
+  /** A walk through the subject, a set or map, begins. */
+  ITERATES,
+  /** The subject is a new stream of the detail, a collection. */
+  STREAMS,
+  /** The subject, a set or map, is about to be filled from the detail. */
+  FILLS,
+  /** The subject, a hash map, has a bucket that is about to become a tree. */
+  TREEIFIES,
+  /** User code asks for the subject's hash code. A detail says that it is in {@code hashCode}. */
+  HASHES,
+  /** It asks for a hash code of the elements of the subject, an array. */
+  HASHES_ELEMENTS,
+  /** It asks for an identity hash, by the method that the subject names. */
+  HASHES_IDENTITY,
+  /** The subject is printed by {@link Object#toString}. */
+  PRINTS,
+  /** The subject is a new generator without a seed. */
+  MAKES_UNSEEDED,
+  /** The subject, a generator, is given a seed. */
+  SEEDS,
+  /** The subject, a generator, is asked for a number. */
+  DRAWS,
+  /** The JDK reads a clock or entropy. */
+  READS_IN_THE_JDK,
+  /** User code calls the method that the subject names, which is {@link JdkCalls#VOLATILE}. */
+  CALLS_VOLATILE,
+  /** The same for one that is {@link JdkCalls#UNKNOWN}. */
+  CALLS_UNKNOWN,
+  /** Reflection has found the subject: a class, a member, a handle or an array of members. */
+  REFLECTS,
+  /** Code of the subject, a class, runs. Or the static field that the detail names was read. */
+  USES_CLASS;
+
+  static final ClassDesc HOOKS = ClassDesc.of(Agent.HOOKS);
+
+  private static final MethodTypeDesc FIRE =
+      MethodTypeDesc.of(CD_Object, CD_Object, CD_Object, CD_int);
+
+  /** Takes a subject and a detail from the operand stack, and leaves the hook's result there. */
+  CodeBuilder fire(CodeBuilder code) {
+    return code.loadConstant(ordinal()).invokestatic(HOOKS, "fire", FIRE);
+  }
+
+  /** Takes a subject from the operand stack, and leaves nothing. */
+  void tell(CodeBuilder code) {
+    fire(code.aconst_null()).pop();
+  }
+}

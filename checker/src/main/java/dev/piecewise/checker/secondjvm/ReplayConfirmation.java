@@ -1,0 +1,229 @@
+package dev.piecewise.checker.secondjvm;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.HandlerListener;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.Verdict;
+import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.StaticInitializers;
+import dev.piecewise.checker.secondjvm.ReplayQueue.Job;
+import dev.piecewise.checker.secondjvm.ReplayRequest.Reply;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
+import java.io.IOException;
+import java.net.URLClassLoader;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Has the result of one check confirmed in the second JVM. Its supervisor's thread uses it. */
+public final class ReplayConfirmation implements AutoCloseable {
+  /** How long after a check's time its replays may end. A whole run may take 15 s too long. */
+  private static final Duration GRACE = Duration.ofSeconds(12);
+
+  /** A step that is quick here may first have to load its classes there. */
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Map<Class<?>, ReplayQueue> QUEUES = new ConcurrentHashMap<>();
+
+  private final Check check;
+  private final Options options;
+  private final ReplayQueue replayQueue;
+  private final long startNanos = System.nanoTime();
+  private final Class<? extends Suite> suite;
+  private final Set<URLClassLoader> loaders;
+  private final Job preparation;
+
+  /** Null if the suite finds the check, or it cannot be copied. */
+  private ObjectTransfer.Packed copy;
+
+  /** Null unless it cannot be copied. */
+  private String obstacle;
+
+  private Job sample;
+  private boolean sawMore;
+
+  /**
+   * Copies the check before a search can change what it holds, and has the JVM get ready meanwhile.
+   *
+   * @param main calls {@link ReplayServer#serve}
+   */
+  public ReplayConfirmation(Check check, Options options, Class<?> main) {
+    this.check = check;
+    this.options = options;
+    replayQueue = QUEUES.computeIfAbsent(main, ReplayQueue::new);
+    Optional<Class<? extends Suite>> listing =
+        Optional.<Class<? extends Suite>>ofNullable(options.suite()).filter(this::canBeMade);
+    suite = listing.or(() -> check.builder().filter(this::canBeMade)).orElse(null);
+    var used = new LinkedHashSet<ClassLoader>();
+    used.add(main.getClassLoader());
+    used.add(suite == null ? null : suite.getClassLoader());
+    if (listing.isEmpty()) {
+      try {
+        copy = ObjectTransfer.pack(check.declaration(), used);
+      } catch (IOException e) {
+        obstacle = e.getMessage();
+      }
+    }
+    loaders = ReplayProcess.beyondTheClassPath(used);
+    preparation = submit(List.of(), null);
+  }
+
+  private boolean canBeMade(Class<? extends Suite> type) {
+    return ReplayServer.constructorOf(type).isPresent();
+  }
+
+  /**
+   * Called now and then during a search. Against the clock the sample is replayed in the second
+   * half of the time, so that it neither delays an early find nor is left until the time is up.
+   *
+   * @param runs gives some runs that the search has made
+   */
+  public void poll(Supplier<List<Trace>> runs) {
+    preparation.reply().getNow(Optional.empty()).ifPresent(this::requireNoRefusal);
+    if (sample == null
+        && obstacle == null
+        && options.time() != null
+        && elapsed().compareTo(options.time().dividedBy(2)) > 0) {
+      List<Trace> traces = runs.get();
+      sample = traces.isEmpty() ? null : submit(traces, null);
+    }
+  }
+
+  /** Hands in the sample of a search that has passed, unless that has been done. */
+  public void finish(Supplier<List<Trace>> runs) {
+    if (sample == null && obstacle == null) {
+      sample = submit(runs.get(), null);
+    }
+  }
+
+  /** The time that is left for replays, or null if there is no limit. */
+  public Duration timeLeft() {
+    return options.time() == null ? null : options.time().plus(GRACE).minus(elapsed());
+  }
+
+  private Duration elapsed() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /**
+   * The result if the second JVM agrees, and otherwise one that is inconclusive.
+   *
+   * @throws CompositionError if the code of the check's suite is not deterministic
+   */
+  public Result confirm(Result result) {
+    if (result.verdict() == Verdict.INCONCLUSIVE) {
+      return result;
+    } else if (obstacle != null) {
+      return doubted(
+          result,
+          "it cannot be replayed in another JVM, since it holds %s. Run it with its suite"
+              .formatted(obstacle));
+    }
+    Job job = result.violation().map(it -> submit(tracesOf(result, it), it)).orElse(sample);
+    Reply reply = job.reply().join().orElse(null);
+    if (reply == null) {
+      return doubted(result, ResourceLimits.OUT_OF_TIME + " before a replay in another JVM");
+    }
+    requireNoRefusal(reply);
+    sawMore = StaticInitializers.adopt(reply.taints());
+    return reply.difference() == null
+        ? result
+        : doubted(
+            result,
+            SearchInconclusive.unrepeatable("in another JVM, " + reply.difference()).getMessage());
+  }
+
+  /**
+   * Whether the second JVM has told of a spoiled initializer that ran here before the agent could
+   * see it. A new search would notice the uses of what it stored.
+   */
+  public boolean sawMore() {
+    return sawMore;
+  }
+
+  /** Withdraws a sample that has not begun. */
+  @Override
+  public void close() {
+    if (sample != null) {
+      replayQueue.withdraw(sample);
+    }
+  }
+
+  private void requireNoRefusal(Reply reply) {
+    if (reply.refusal() != null) {
+      throw new CompositionError(
+          "The code of %s is not deterministic: %s", suite.getSimpleName(), reply.refusal());
+    }
+  }
+
+  /**
+   * To wait for a hang again, or to judge progress again, can take longer than a run may overrun.
+   * So against the clock only the steps that lead there are compared.
+   */
+  private List<Trace> tracesOf(Result result, Violation violation) {
+    Trace trace = TraceFile.read(result.trace().orElseThrow());
+    boolean hangs = violation.kind() == Violation.Kind.HANG;
+    if (options.time() == null || !(hangs || violation.kind() == Violation.Kind.PROGRESS)) {
+      return List.of(trace);
+    }
+    List<Trace.Entry> entries = trace.entries();
+    return hangs && entries.size() < 2
+        ? List.of() // It may be the first state that hangs.
+        : List.of(
+            new Trace(
+                trace.check(),
+                trace.suite(),
+                "",
+                entries.subList(0, entries.size() - (hangs ? 1 : 0))));
+  }
+
+  /** Takes the violation that the traces end in, or null. */
+  private Job submit(List<Trace> traces, Violation violation) {
+    boolean hangs = violation != null && violation.kind() == Violation.Kind.HANG;
+    Duration patience =
+        hangs ? options.patience() : Collections.max(List.of(options.patience(), LEAST_PATIENCE));
+    var job =
+        new Job(
+            new ReplayRequest(
+                suite == null ? null : suite.getName(),
+                check.name(),
+                traces.isEmpty() ? null : copy,
+                traces,
+                patience),
+            loaders,
+            hangs || (violation != null && violation.fillsTheHeap()),
+            new CompletableFuture<>());
+    replayQueue.submit(job, violation != null, timeLeft());
+    return job;
+  }
+
+  private static Result doubted(Result result, String why) {
+    String found =
+        result.violation().map(it -> "; it ended in \"" + it.headline() + "\"").orElse("");
+    return new Result(
+        result.check(),
+        Verdict.INCONCLUSIVE,
+        result.states(),
+        result.storedBytes(),
+        result.schedules(),
+        result.steps(),
+        result.seconds(),
+        result.cutBy(),
+        result.summary() + found + "; " + why,
+        Optional.empty(),
+        result.trace());
+  }
+}

@@ -1,0 +1,109 @@
+package dev.piecewise.checker.secondjvm;
+
+import dev.piecewise.checker.secondjvm.ReplayRequest.Reply;
+import java.io.IOException;
+import java.net.URLClassLoader;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gives the requests of all checks to one second JVM, which is kept until something goes wrong in
+ * it. To start one for each would cost seconds, where a replay takes milliseconds.
+ */
+final class ReplayQueue {
+  /**
+   * A request that waits for its turn.
+   *
+   * @param spoils whether the JVM is of no use afterwards, as when a handler never returns
+   * @param reply is empty if its time ran out
+   */
+  record Job(
+      ReplayRequest request,
+      Set<URLClassLoader> loaders,
+      boolean spoils,
+      CompletableFuture<Optional<Reply>> reply) {}
+
+  private final Class<?> main;
+  private final BlockingDeque<Job> waiting = new LinkedBlockingDeque<>();
+  private volatile ReplayProcess process;
+  private volatile Job running;
+
+  ReplayQueue(Class<?> main) {
+    this.main = main;
+    Thread.ofPlatform().name("piecewise-second-jvm").daemon().start(this::work);
+  }
+
+  /** Takes how long it may take, or null. */
+  void submit(Job job, boolean urgent, Duration time) {
+    if (time != null) {
+      CompletableFuture.delayedExecutor(time.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> abandon(job));
+    }
+    if (urgent) {
+      waiting.addFirst(job);
+    } else {
+      waiting.addLast(job);
+    }
+  }
+
+  void withdraw(Job job) {
+    waiting.removeIf(each -> each.reply.equals(job.reply));
+  }
+
+  /** Withdraws a job that has run out of time, and stops it if it is under way. */
+  private synchronized void abandon(Job job) {
+    if (job.reply.complete(Optional.empty())
+        && running != null
+        && job.reply.equals(running.reply)
+        && process != null) {
+      process.end();
+    }
+  }
+
+  private void work() {
+    while (true) {
+      try {
+        Job job = waiting.take();
+        if (!job.reply.isDone()) {
+          job.reply.complete(Optional.of(run(job)));
+        }
+      } catch (InterruptedException _) {
+        // A test runner may interrupt all threads, and later checks still need this one.
+      }
+    }
+  }
+
+  private Reply run(Job job) {
+    Reply reply;
+    try {
+      if (process == null || !process.serves(job.loaders)) {
+        discard();
+        process = new ReplayProcess(main, job.loaders);
+      }
+      running = job;
+      reply = process.ask(job.request);
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      reply = new Reply(null, "nothing could be replayed: " + e);
+    }
+    synchronized (this) {
+      running = null;
+    }
+    // Whatever made a run differ may be kept in a static field, and then would not show again.
+    if (job.spoils || job.reply.isDone() || reply.difference() != null) {
+      discard();
+    }
+    return reply;
+  }
+
+  private synchronized void discard() {
+    if (process != null) {
+      process.end();
+      process = null;
+    }
+  }
+}
