@@ -1,11 +1,6 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.drive.Library;
 import dev.piecewise.checker.module.ImmutableLists;
-import dev.piecewise.checker.search.Checker;
-import dev.piecewise.checker.search.Replayer;
-import dev.piecewise.checker.trace.StepMatching;
-import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.machine.Context;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,7 +36,7 @@ public final class Check implements Cloneable {
   private final String name;
   private Class<? extends Suite> builder;
   private Piece subject;
-  private Library library;
+  private Drivable library;
   private Piece model;
   private Piece environment;
   private Faults faults = Faults.lossy();
@@ -84,7 +79,7 @@ public final class Check implements Cloneable {
   }
 
   /** Tests code whose state cannot be copied, in the place of a piece. */
-  public Check drives(Library foreign) {
+  public Check drives(Drivable foreign) {
     return of(Piece.real(foreign.name())).change(check -> check.library = foreign);
   }
 
@@ -249,7 +244,7 @@ public final class Check implements Cloneable {
   }
 
   public Result run(Options options) {
-    return new Checker(this, options).run();
+    return CheckEngine.get().run(this, options);
   }
 
   /** Runs a trace of this check again, step for step. */
@@ -258,16 +253,12 @@ public final class Check implements Cloneable {
   }
 
   public Replay replay(Path trace, Options options) {
-    return replay(trace, options, StepMatching.EXACT);
+    return CheckEngine.get().replay(this, trace, options, false);
   }
 
   /** Runs a trace again, and overlooks the fields that records have gained or lost since. */
   public Replay replayStored(Path trace) {
-    return replay(trace, Options.standard(), StepMatching.SHARED_FIELDS);
-  }
-
-  private Replay replay(Path trace, Options options, StepMatching matching) {
-    return Replayer.replay(this, TraceFile.read(trace), options, matching);
+    return CheckEngine.get().replay(this, trace, Options.standard(), true);
   }
 
   public String name() {
@@ -296,7 +287,7 @@ public final class Check implements Cloneable {
     return subject;
   }
 
-  public Optional<Library> library() {
+  public Optional<Drivable> library() {
     return Optional.ofNullable(library);
   }
 

@@ -1,6 +1,5 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Bytes;

@@ -1,7 +1,6 @@
 package dev.piecewise.checker;
 
 import dev.piecewise.checker.module.ImmutableLists;
-import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import java.util.List;
 
 /**
@@ -67,7 +66,7 @@ public record Plan(
    * @throws CompositionError if they would not
    */
   public String verify() {
-    return new AssumeGuaranteeRules(this).verify().describe();
+    return CheckEngine.get().verify(this);
   }
 
   /** Verifies the plan and runs its checks. The claim holds if every result passed. */

@@ -1,6 +1,6 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.value.TraceText;
 import java.util.Locale;
 
 /**
@@ -29,7 +29,7 @@ public record Violation(Kind kind, String promise, String blames, String detail)
   public Violation {
     // An identity hash, or the address in a lambda's name, would differ in a replay.
     promise =
-        Trace.oneLine(promise)
+        TraceText.oneLine(promise)
             .replaceAll("(?<=\\$\\$Lambda)/0x\\p{XDigit}+", "")
             .replaceAll("(?<=[\\w;])@[0-9a-f]{5,8}\\b", "@...");
   }

@@ -170,7 +170,7 @@ class OrdinaryCodeTest {
     if (!holds) {
       throw new IllegalArgumentException("not as it should be: " + value);
     }
-    return holds;
+    return "as it should be";
   }
 
   static <T> T firstOf(List<T> all) {
@@ -288,7 +288,7 @@ class OrdinaryCodeTest {
     Check check =
         inALibrary(
             () -> {
-              lastCalled = System.nanoTime() + new Random().nextInt() + Instant.now().getNano();
+              lastCalled = System.nanoTime() + new Random().nextInt() + Instant.now().toEpochMilli();
               return "done";
             });
     assertPasses(check.run(OPTIONS));

@@ -7,9 +7,15 @@ package dev.piecewise.checker.agent;
  * @param where the line of source
  */
 public record Finding(String what, String where) {
+  static final String PRINTS_IDENTITY = "prints an identity hash";
+
   private static final String ADVICE =
       "Take clocks, choices and timers from the checker. Where order can show, use a list, a"
           + " TreeSet or a TreeMap.";
+
+  public boolean printsIdentity() {
+    return what.endsWith(PRINTS_IDENTITY);
+  }
 
   /** The place and the cure, for a report. */
   public String detail() {

@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +27,11 @@ final class IdentityHashes {
   }
 
   /** The components are those that are not always hashed by value. */
-  private record Hashing(Basis basis, Field... components) {}
+  private record Hashing(Basis basis, List<Field> components) {
+    Hashing(Basis basis) {
+      this(basis, List.of());
+    }
+  }
 
   private static final Set<String> RECORDS_WITH_OWN_CODE = ConcurrentHashMap.newKeySet();
 
@@ -69,7 +74,7 @@ final class IdentityHashes {
           Stream.of(type.getDeclaredFields())
               .filter(it -> !Modifier.isStatic(it.getModifiers()) && !it.getType().isPrimitive())
               .filter(it -> it.getType() != String.class && it.trySetAccessible())
-              .toArray(Field[]::new));
+              .toList());
     } else if (CodeOrigin.of(owner) != CodeOrigin.JDK) {
       return new Hashing(Basis.OWN_CODE);
     }
@@ -107,7 +112,7 @@ final class IdentityHashes {
   }
 
   private static boolean inComponents(
-      Object record, Field[] components, NondeterminismDetector detector) {
+      Object record, List<Field> components, NondeterminismDetector detector) {
     try {
       for (Field component : components) {
         if (inHashOf(component.get(record), detector)) {

@@ -192,7 +192,7 @@ public final class NondeterminismDetector {
       }
       case PRINTS -> {
         if (IdentityHashes.inHashOf(subject, this)) {
-          report("prints an identity hash", CallStack::reachesCaller);
+          report(Finding.PRINTS_IDENTITY, CallStack::reachesCaller);
         }
       }
       case MAKES_UNSEEDED -> UNSEEDED.add(subject);

@@ -6,6 +6,7 @@ public class WatchedThread extends Thread {
 
   final NondeterminismDetector detector = new NondeterminismDetector();
 
+  @SuppressWarnings("this-escape") // setDaemon is final.
   public WatchedThread(Runnable task, String name) {
     super(null, task, name, STACK_BYTES);
     // Code that never returns cannot be stopped, and must not keep the JVM alive.

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.cache;
 
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.engine.DefaultCheckEngine;
 import dev.piecewise.checker.search.TimeSlicedRunner;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +53,7 @@ public final class CodeFingerprints {
   public CodeFingerprints(ClassLoader loader, ClassPath classPath) {
     this.loader = loader;
     this.classPath = classPath;
-    checker = reachableFrom(TimeSlicedRunner.class, VerdictCache.class);
+    checker = reachableFrom(DefaultCheckEngine.class, TimeSlicedRunner.class, VerdictCache.class);
   }
 
   /** For the classes of this process. */

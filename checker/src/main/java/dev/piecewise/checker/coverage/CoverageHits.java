@@ -2,10 +2,6 @@ package dev.piecewise.checker.coverage;
 
 import dev.piecewise.checker.HandlerListener;
 import dev.piecewise.checker.module.PrimitivePiece;
-import dev.piecewise.checker.step.Emission;
-import dev.piecewise.checker.step.HandlerEffects;
-import dev.piecewise.checker.step.InFlightMessage;
-import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.machine.Machine;
 import java.util.HashSet;
 import java.util.Locale;
@@ -64,32 +60,22 @@ public final class CoverageHits implements HandlerListener {
   /** This runs for every step of a search, so once a kind is known it only reads. */
   @Override
   public void handled(
-      PrimitivePiece primitivePiece,
-      Class<?> machine,
-      StepInput stepInput,
-      HandlerEffects handlerEffects) {
+      PrimitivePiece primitivePiece, Class<?> machine, Object message, Effects effects) {
     if (primitivePiece.model() || machine == Machine.class) {
       return;
     }
     Notes notes = byPiece.get(primitivePiece.name());
     notes =
         notes != null ? notes : byPiece.computeIfAbsent(primitivePiece.name(), _ -> new Notes());
-    switch (stepInput) {
-      case StepInput.Deliver(InFlightMessage inFlightMessage) ->
-          note(notes.taken, kindOf(inFlightMessage.message()));
-      case StepInput.Duplicate(InFlightMessage inFlightMessage) ->
-          note(notes.taken, kindOf(inFlightMessage.message()));
-      default -> {}
+    if (message != null) {
+      note(notes.taken, kindOf(message));
     }
-    if (handlerEffects.reminder != null) {
-      note(notes.reminders, kindOf(handlerEffects.reminder));
+    if (effects.reminder() != null) {
+      note(notes.reminders, kindOf(effects.reminder()));
     }
-    for (Emission emission : handlerEffects.emissions) {
-      if (emission.envelope() != null) {
-        note(notes.sent, kindOf(emission.envelope().message()));
-      }
-    }
-    for (String mark : handlerEffects.marks) {
+    Set<Object> sent = notes.sent;
+    effects.forEachSent(each -> note(sent, kindOf(each)));
+    for (String mark : effects.marks()) {
       note(notes.marks, mark);
     }
   }

@@ -7,6 +7,7 @@ import dev.piecewise.checker.step.Emission;
 import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.world.EnabledStep;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Crash;
@@ -100,7 +101,7 @@ final class ConcretizationAttempt {
    * held: a needless election can free a neighbour that is stuck, but nobody may count on one.
    */
   boolean finishes(Condition done, int steps) {
-    for (int taken = 0; taken < steps && !done.holds(world); taken++) {
+    for (int taken = 0; taken < steps && !UserCallback.holds(done, world); taken++) {
       world.ready(ready);
       ready.removeIf(each -> each.stepInput.calm() == StepInput.Calm.NEVER || isOwnTimer(each));
       if (ready.stream().anyMatch(each -> each.stepInput.calm() == StepInput.Calm.AT_ONCE)) {
@@ -112,7 +113,7 @@ final class ConcretizationAttempt {
       world.take(
           ready.get(random.nextInt(ready.size())).stepInput, Choices.random(random), Step.WHOLE);
     }
-    return done.holds(world);
+    return UserCallback.holds(done, world);
   }
 
   private boolean isOwnTimer(EnabledStep step) {

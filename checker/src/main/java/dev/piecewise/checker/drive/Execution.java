@@ -14,8 +14,10 @@ import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.value.TraceText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -100,7 +102,7 @@ final class Execution implements Run {
 
   private boolean isWithinConstraints() {
     for (Condition constraint : check.constraints()) {
-      if (!constraint.holds(view)) {
+      if (!UserCallback.holds(constraint, view)) {
         coverage.cutBy(constraint.name());
         return false;
       }
@@ -170,10 +172,10 @@ final class Execution implements Run {
       chooser = null;
     }
     if (finding != null) {
-      // It explains whatever else went wrong, and the effects may differ in a replay.
-      effects.clear();
+      effects.clear(); // They may differ in a replay.
       String library = libraryCheck.library.name();
-      violation = ViolationFound.nondeterministic(finding, library, library).violation;
+      ViolationFound other = violation == null ? null : new ViolationFound(violation, false);
+      violation = ViolationFound.nondeterministic(finding, library, library, other).violation;
     }
     if (written) {
       var entry = new Trace.Entry(name, choices, Step.WHOLE, effects);
@@ -184,7 +186,7 @@ final class Execution implements Run {
   private void judge() {
     if (violation == null) {
       for (Condition invariant : check.invariants()) {
-        if (!invariant.holds(view)) {
+        if (!UserCallback.holds(invariant, view)) {
           fail(Kind.INVARIANT, invariant.name(), "");
         }
       }
@@ -271,7 +273,7 @@ final class Execution implements Run {
   @Override
   public void note(Supplier<String> line) {
     if (written) {
-      effects.add("- " + Trace.oneLine(line.get()));
+      effects.add("- " + TraceText.oneLine(line.get()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.drive;
 
+import dev.piecewise.checker.Drivable;
 import java.util.function.Function;
 
 /**
@@ -10,7 +11,8 @@ import java.util.function.Function;
  * @param driver called once for each run, on many threads at once. Runs must share nothing that
  *     changes
  */
-public record Library(String name, int nodes, Function<Run, ? extends Driver> driver) {
+public record Library(String name, int nodes, Function<Run, ? extends Driver> driver)
+    implements Drivable {
   public Library {
     if (nodes < 1) {
       throw new IllegalArgumentException("a library needs at least one node");

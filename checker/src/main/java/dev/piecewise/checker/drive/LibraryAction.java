@@ -1,6 +1,6 @@
 package dev.piecewise.checker.drive;
 
-import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.value.TraceText;
 import java.util.function.BooleanSupplier;
 
 /** Something that may happen at a node in one execution. */
@@ -77,7 +77,7 @@ final class LibraryAction {
             case REQUEST -> "is asked to " + what;
             case CRASH -> "crashes";
           };
-      text = "node " + node + " " + Trace.oneLine(deed);
+      text = "node " + node + " " + TraceText.oneLine(deed);
     }
     return text;
   }

@@ -29,7 +29,7 @@ final class LibraryCheck {
 
   LibraryCheck(Check check) {
     this.check = check;
-    library = check.library().orElseThrow();
+    library = (Library) check.library().orElseThrow();
     coverage = new Coverage(check);
     // What is declared and then ignored would make a pass say more than it means.
     Bounds bounds = check.search().bounds();

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
@@ -8,7 +9,6 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;

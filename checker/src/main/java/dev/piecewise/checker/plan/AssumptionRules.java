@@ -1,10 +1,10 @@
 package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Interface;

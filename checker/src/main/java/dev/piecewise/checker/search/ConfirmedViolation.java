@@ -9,6 +9,7 @@ import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
@@ -131,7 +132,7 @@ record ConfirmedViolation(Violation violation, Path file) {
   static void judgeEnd(CheckSession checkSession, World world, String headline) {
     Check check = world.wiring().check;
     try {
-      namedBetweenSteps(check, headline).forEach(condition -> condition.holds(world));
+      namedBetweenSteps(check, headline).forEach(condition -> UserCallback.holds(condition, world));
     } catch (ViolationFound thrown) {
       throw new Counterexample(thrown.violation, world.history().steps());
     }

@@ -13,6 +13,7 @@ import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayList;
@@ -131,7 +132,7 @@ final class ExhaustiveLiveness {
       beyond = joined ? distanceOf(packedState) : 0;
       while (!joined) {
         visited.add(packedState.toBytes());
-        if (done.holds(successors.view(packedState))) {
+        if (UserCallback.holds(done, successors.view(packedState))) {
           break;
         }
         totalWeight = 0;

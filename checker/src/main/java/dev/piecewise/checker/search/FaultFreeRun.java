@@ -6,6 +6,7 @@ import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.HandlerEffects;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.world.EnabledStep;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class FaultFreeRun {
   List<Condition> unfinished(List<Condition> conditions, int steps) {
     var unfinished = new ArrayList<>(conditions);
     for (int taken = 0; ; taken++) {
-      unfinished.removeIf(condition -> condition.holds(world));
+      unfinished.removeIf(condition -> UserCallback.holds(condition, world));
       EnabledStep next = unfinished.isEmpty() || taken == steps ? null : next();
       if (next == null) {
         return unfinished;

@@ -7,6 +7,7 @@ import dev.piecewise.checker.search.RareStates.Way;
 import dev.piecewise.checker.search.Scheduler.Weather;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.checker.world.World;
@@ -212,7 +213,7 @@ final class RunBatch {
       if (stateNovelty != null && world.history().length() < lastRestart) {
         remember(world, steps, stateNovelty, way.origin());
       }
-      if (owner.goal != null && owner.goal.holds(world)) {
+      if (owner.goal != null && UserCallback.holds(owner.goal, world)) {
         owner.reached(world.history());
         return true;
       }

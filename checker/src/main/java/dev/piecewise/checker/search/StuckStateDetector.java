@@ -13,6 +13,7 @@ import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.world.World;
 import dev.piecewise.machine.Bytes;
@@ -66,7 +67,7 @@ final class StuckStateDetector {
                   ImmutableLists.concat(path.get(), reached.path()),
                   successors.packedTransition.stepsOr(step)));
       try {
-        if (done.holds(successors.view(packedState))) {
+        if (UserCallback.holds(done, successors.view(packedState))) {
           if (successors.hasMerged()) {
             throw undecided(done, "it finishes only if resent messages are counted loosely", path);
           }

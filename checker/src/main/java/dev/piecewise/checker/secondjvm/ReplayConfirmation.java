@@ -2,7 +2,6 @@ package dev.piecewise.checker.secondjvm;
 
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
-import dev.piecewise.checker.HandlerListener;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
@@ -21,11 +20,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Has the result of one check confirmed in the second JVM. Its supervisor's thread uses it. */
@@ -36,11 +33,9 @@ public final class ReplayConfirmation implements AutoCloseable {
   /** A step that is quick here may first have to load its classes there. */
   private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
 
-  private static final Map<Class<?>, ReplayQueue> QUEUES = new ConcurrentHashMap<>();
-
   private final Check check;
   private final Options options;
-  private final ReplayQueue replayQueue;
+  private final Class<?> main;
   private final long startNanos = System.nanoTime();
   private final Class<? extends Suite> suite;
   private final Set<URLClassLoader> loaders;
@@ -63,7 +58,7 @@ public final class ReplayConfirmation implements AutoCloseable {
   public ReplayConfirmation(Check check, Options options, Class<?> main) {
     this.check = check;
     this.options = options;
-    replayQueue = QUEUES.computeIfAbsent(main, ReplayQueue::new);
+    this.main = main;
     Optional<Class<? extends Suite>> listing =
         Optional.<Class<? extends Suite>>ofNullable(options.suite()).filter(this::canBeMade);
     suite = listing.or(() -> check.builder().filter(this::canBeMade)).orElse(null);
@@ -158,7 +153,7 @@ public final class ReplayConfirmation implements AutoCloseable {
   @Override
   public void close() {
     if (sample != null) {
-      replayQueue.withdraw(sample);
+      ReplayQueue.of(main, sample).withdraw(sample);
     }
   }
 
@@ -206,7 +201,7 @@ public final class ReplayConfirmation implements AutoCloseable {
             loaders,
             hangs || (violation != null && violation.fillsTheHeap()),
             new CompletableFuture<>());
-    replayQueue.submit(job, violation != null, timeLeft());
+    ReplayQueue.of(main, job).submit(job, violation != null, timeLeft());
     return job;
   }
 

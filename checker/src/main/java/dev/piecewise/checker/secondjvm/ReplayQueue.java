@@ -4,12 +4,15 @@ import dev.piecewise.checker.secondjvm.ReplayRequest.Reply;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Gives the requests of all checks to one second JVM, which is kept until something goes wrong in
@@ -28,12 +31,26 @@ final class ReplayQueue {
       boolean spoils,
       CompletableFuture<Optional<Reply>> reply) {}
 
+  private record Key(Class<?> main, int number) {}
+
+  /** A hang takes seconds to replay, and its JVM is lost, so it does not hold up the shared one. */
+  private static final int QUEUES_FOR_SPOILERS = 3;
+
+  private static final Map<Key, ReplayQueue> QUEUES = new ConcurrentHashMap<>();
+  private static final AtomicInteger SPOILERS = new AtomicInteger();
+
   private final Class<?> main;
   private final BlockingDeque<Job> waiting = new LinkedBlockingDeque<>();
   private volatile ReplayProcess process;
   private volatile Job running;
 
-  ReplayQueue(Class<?> main) {
+  /** The queue for a job, whose JVM runs the given class. */
+  static ReplayQueue of(Class<?> main, Job job) {
+    int number = job.spoils ? 1 + SPOILERS.getAndIncrement() % QUEUES_FOR_SPOILERS : 0;
+    return QUEUES.computeIfAbsent(new Key(main, number), _ -> new ReplayQueue(main));
+  }
+
+  private ReplayQueue(Class<?> main) {
     this.main = main;
     Thread.ofPlatform().name("piecewise-second-jvm").daemon().start(this::work);
   }
@@ -52,15 +69,13 @@ final class ReplayQueue {
   }
 
   void withdraw(Job job) {
-    waiting.removeIf(each -> each.reply.equals(job.reply));
+    waiting.remove(job);
   }
 
   /** Withdraws a job that has run out of time, and stops it if it is under way. */
   private synchronized void abandon(Job job) {
-    if (job.reply.complete(Optional.empty())
-        && running != null
-        && job.reply.equals(running.reply)
-        && process != null) {
+    if (job.reply.complete(Optional.empty()) && job.equals(running) && process != null) {
+
       process.end();
     }
   }

@@ -1,12 +1,12 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Event;
+import dev.piecewise.checker.HidingScope;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Violation.Kind;
-import dev.piecewise.checker.module.Composition;
-import dev.piecewise.checker.module.HidingScope;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Interface;

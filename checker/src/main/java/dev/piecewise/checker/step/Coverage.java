@@ -24,7 +24,7 @@ public final class Coverage {
 
   public void visit(View state) {
     for (Condition goal : unreached) {
-      if (goal.holds(state)) {
+      if (UserCallback.holds(goal, state)) {
         reached(goal);
       }
     }

@@ -1,11 +1,13 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.HandlerListener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What one handler did to the rest of the world. */
-public final class HandlerEffects {
+public final class HandlerEffects implements HandlerListener.Effects {
   public record Timer(Object reminder, Duration earliest, Duration latest) {}
 
   /** What the machine was reminded of, or null. */
@@ -17,6 +19,25 @@ public final class HandlerEffects {
 
   /** Its writes and syncs in words, if it was audited. */
   public final List<String> notes = new ArrayList<>(0);
+
+  @Override
+  public Object reminder() {
+    return reminder;
+  }
+
+  @Override
+  public void forEachSent(Consumer<Object> visitor) {
+    for (Emission emission : emissions) {
+      if (emission.envelope() != null) {
+        visitor.accept(emission.envelope().message());
+      }
+    }
+  }
+
+  @Override
+  public List<String> marks() {
+    return marks;
+  }
 
   /** The last message that it sent to another node, or null. */
   public InFlightMessage lastRemote() {

@@ -32,6 +32,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   private final Class<?> machineClass;
   private final HandlerEffects handlerEffects = new HandlerEffects();
   private Ref<?> self;
+  private Object received;
   private boolean stopping;
   private int effects;
 
@@ -75,11 +76,15 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     }
     Finding finding = NondeterminismDetector.end();
     SearchWorker.enter(null);
-    // A finding explains whatever else went wrong.
+    ViolationFound failure =
+        thrown == null
+            ? null
+            : ViolationFound.thrown(thrown, handlerRun.handler(), handlerRun.piece());
     if (finding != null) {
-      throw ViolationFound.nondeterministic(finding, handlerRun.handler(), handlerRun.piece());
-    } else if (thrown != null) {
-      throw ViolationFound.thrown(thrown, handlerRun.handler(), handlerRun.piece());
+      throw ViolationFound.nondeterministic(
+          finding, handlerRun.handler(), handlerRun.piece(), failure);
+    } else if (failure != null) {
+      throw failure;
     }
     if (handlerRun.stopping) {
       machineState.stop();
@@ -90,7 +95,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
         .handled(
             closedSystem.composition.parts().get(home.part()),
             handlerRun.machineClass,
-            stepInput,
+            handlerRun.received,
             handlerRun.handlerEffects);
     return handlerRun.handlerEffects;
   }
@@ -124,6 +129,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   }
 
   private void receive(InFlightMessage inFlightMessage) {
+    received = inFlightMessage.message();
     if (home.isShared()) {
       self = inFlightMessage.to();
     }

@@ -1,9 +1,9 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import java.util.ArrayList;

@@ -67,7 +67,7 @@ public abstract class StateView implements View {
 
   public void requireInvariants() {
     for (Condition invariant : closedSystem.check.invariants()) {
-      if (!invariant.holds(this)) {
+      if (!UserCallback.holds(invariant, this)) {
         throw new ViolationFound(
             Violation.Kind.INVARIANT, invariant.name(), closedSystem.subjectName(), "");
       }
@@ -77,7 +77,7 @@ public abstract class StateView implements View {
   /** The first of these that is false here, or null. */
   public Condition firstFalse(List<Condition> conditions) {
     for (Condition condition : conditions) {
-      if (!condition.holds(this)) {
+      if (!UserCallback.holds(condition, this)) {
         return condition;
       }
     }

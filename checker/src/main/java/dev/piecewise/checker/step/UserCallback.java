@@ -1,6 +1,8 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.agent.Finding;
 import dev.piecewise.checker.agent.NondeterminismDetector;
@@ -13,6 +15,15 @@ import java.util.function.Supplier;
  * @param what names the code, if that has to be reported
  */
 public record UserCallback(Supplier<String> what, Supplier<String> piece) implements WatchedCall {
+  /** Asks a predicate. Throws {@link ViolationFound} if that throws. */
+  public static boolean holds(Condition condition, View view) {
+    var userCallback =
+        new UserCallback(() -> "the predicate \"" + condition.name() + "\"", () -> "the check");
+    Supplier<Boolean> test = () -> condition.predicate().test(view);
+    // A library's run is watched as a whole, by its own steps.
+    return view instanceof StateView ? userCallback.call(test) : userCallback.withoutWatchdog(test);
+  }
+
   /** Throws {@link ViolationFound} if the code throws. */
   public <T> T call(Supplier<T> code) {
     boolean outermost = !SearchWorker.isInCall();
@@ -29,7 +40,7 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
   }
 
   /** The same, but the watchdog for hangs is not told of it. */
-  public <T> T withoutWatchdog(Supplier<T> code) {
+  private <T> T withoutWatchdog(Supplier<T> code) {
     if (NondeterminismDetector.isWatching()) {
       return unwatched(code);
     }
@@ -38,17 +49,17 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
     try {
       value = unwatched(code);
     } catch (RuntimeException | Error thrown) {
-      requireNoFinding();
+      requireNoFinding(thrown instanceof ViolationFound other ? other : null);
       throw thrown;
     }
-    requireNoFinding();
+    requireNoFinding(null);
     return value;
   }
 
-  private void requireNoFinding() {
+  private void requireNoFinding(ViolationFound other) {
     Finding finding = NondeterminismDetector.end();
     if (finding != null) {
-      throw ViolationFound.nondeterministic(finding, what.get(), piece.get());
+      throw ViolationFound.nondeterministic(finding, what.get(), piece.get(), other);
     }
   }
 

@@ -7,12 +7,14 @@ import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Carries a violation from where it is noticed to the search. */
 public final class ViolationFound extends RuntimeException {
   private static final int FRAMES_SHOWN = 6;
+  private static final Pattern IDENTITY = Pattern.compile("[\\w;]@(\\.{3}|\\p{XDigit}{5})");
   private static final String NOT_DETERMINISTIC = " is not deterministic: ";
 
   public final transient Violation violation;
@@ -30,8 +32,19 @@ public final class ViolationFound extends RuntimeException {
     this.ofSender = ofSender;
   }
 
-  /** What it means that the agent saw a user's code do something that rests on the JVM. */
-  public static ViolationFound nondeterministic(Finding finding, String handler, String piece) {
+  /**
+   * What it means that the agent saw a user's code do something that rests on the JVM. That
+   * explains whatever else went wrong, unless it merely put an object into the text of a failure.
+   *
+   * @param other what else went wrong in the same call, or null
+   */
+  public static ViolationFound nondeterministic(
+      Finding finding, String handler, String piece, ViolationFound other) {
+    if (other != null
+        && finding.printsIdentity()
+        && IDENTITY.matcher(other.violation.promise() + other.violation.detail()).find()) {
+      return other;
+    }
     return new ViolationFound(
         Kind.NONDETERMINISM, handler + NOT_DETERMINISTIC + finding.what(), piece, finding.detail());
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.trace;
 
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.value.TraceText;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +36,7 @@ public enum StepMatching {
         possible.stream()
             .filter(entry::mayName)
             .distinct()
-            .map(each -> new Candidate(each, new StepText(Trace.oneLine(each))))
+            .map(each -> new Candidate(each, new StepText(TraceText.oneLine(each))))
             .toList();
     List<Candidate> agreeing =
         candidates.stream().filter(each -> each.text.agreesWith(wanted)).toList();

@@ -1,16 +1,17 @@
 package dev.piecewise.checker.trace;
 
+import static dev.piecewise.checker.value.TraceText.oneLine;
+
 import dev.piecewise.checker.step.HandlerEffects;
 import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.value.TraceText;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -22,23 +23,9 @@ import java.util.stream.IntStream;
  * @param headline the violation that it ends in
  */
 public record Trace(String check, String suite, String headline, List<Entry> entries) {
-  private static final Pattern BREAK = Pattern.compile("\\R");
-  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
   static final String INDENT = "      ";
   static final String CHOICES = "choices ";
   static final String CUT = "cut short, with effects done: ";
-
-  /** Text that comes back from a file as it went in. */
-  public static String oneLine(Object thing) {
-    return encodable(BREAK.matcher(thing.toString()).replaceAll(" "));
-  }
-
-  /** UTF-8 has no bytes for half a surrogate pair. */
-  static String encodable(String text) {
-    return HALF_A_PAIR
-        .matcher(text)
-        .replaceAll(half -> "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0)));
-  }
 
   /** One step, and what its handler did. */
   public record Entry(String input, List<Integer> choices, int cut, List<String> effects) {
@@ -55,7 +42,7 @@ public record Trace(String check, String suite, String headline, List<Entry> ent
           oneLine(step.input()),
           step.choices(),
           step.cut(),
-          effects.stream().map(Trace::oneLine).toList());
+          effects.stream().map(TraceText::oneLine).toList());
     }
 
     /** What to call an input, given all that were possible. Different ones may print alike. */

@@ -3,6 +3,7 @@ package dev.piecewise.checker.trace;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.value.TraceText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -39,7 +40,7 @@ public final class TraceFile {
     for (int index = 0; index < trace.entries().size(); index++) {
       text.append(trace.entries().get(index).text(index + 1));
     }
-    String body = Trace.encodable(text.append('\n').toString());
+    String body = TraceText.encodable(text.append('\n').toString());
     String checksum = checksumOf(body);
     try {
       Path file =

@@ -20,6 +20,7 @@ import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 
 class ObjectTransferTest {
+  @SuppressWarnings("ArrayRecordComponent")
   record Holder(Object held, int... numbers) {}
 
   static final class Ring {

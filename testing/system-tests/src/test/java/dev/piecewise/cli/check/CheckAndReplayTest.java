@@ -30,6 +30,7 @@ class CheckAndReplayTest {
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseParallelGC",
+                "-XX:+EnableDynamicAgentLoading",
                 "-Xmx" + heap,
                 "-cp",
                 System.getProperty("java.class.path"),

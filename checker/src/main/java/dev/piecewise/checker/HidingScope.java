@@ -1,5 +1,6 @@
-package dev.piecewise.checker.module;
+package dev.piecewise.checker;
 
+import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.machine.Interface;
 import java.util.List;
 import java.util.function.IntUnaryOperator;

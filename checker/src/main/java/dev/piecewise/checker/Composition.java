@@ -1,8 +1,7 @@
-package dev.piecewise.checker.module;
+package dev.piecewise.checker;
 
-import dev.piecewise.checker.CompositionError;
-import dev.piecewise.checker.Monitor;
-import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Interface;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -11,7 +10,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** What a {@link Piece} is made of, with the side conditions that the declarations alone decide. */
+/**
+ * For the checker's own use: what a {@link Piece} is made of, with the side conditions that the
+ * declarations alone decide.
+ */
 public record Composition(
     List<PrimitivePiece> parts, List<HidingScope.Hiding> hidings, List<Watch> watches) {
   /** A monitor, and the piece that it was attached to. */

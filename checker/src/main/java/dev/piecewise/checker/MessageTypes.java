@@ -1,4 +1,4 @@
-package dev.piecewise.checker.module;
+package dev.piecewise.checker;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
