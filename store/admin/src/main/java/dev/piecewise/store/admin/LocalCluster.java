@@ -29,6 +29,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration ELECTION_LIMIT = Duration.ofSeconds(10);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -98,7 +99,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       throws IOException, InterruptedException {
     in(folder);
     try (var _ = folder.lock()) {
-      LocalCluster cluster = in(folder);
+      LocalCluster cluster = in(folder).requireOwnNodes();
       cluster.heapFor(count, count);
       int first = cluster.config.nodes().size();
       for (int id = first; id < first + count; id++) {
@@ -225,12 +226,25 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   private void awaitServing() throws InterruptedException {
-    if (await(START_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
-      throw new Exit(
-          Exit.FAILED,
-          "%d shards still do not serve after %d s: see the logs in %s."
-              .formatted(
-                  status().count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+    Instant deadline = Instant.now().plus(START_LIMIT);
+    while (await(ELECTION_LIMIT, status -> status.count(Health.UNAVAILABLE) == 0).isEmpty()) {
+      Status status = status();
+      for (Status.Shard shard : status.shards()) {
+        if (shard.state() == Health.UNAVAILABLE
+            && shard.diagnosis().needsOperator(shard.replicas().size())) {
+          throw new Exit(
+              Exit.FAILED,
+              "the nodes run, but shard %d does not serve. %s %s"
+                  .formatted(shard.id(), shard.diagnosis().reason(), shard.diagnosis().cure()));
+        }
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.FAILED,
+            "%d shards still do not serve after %d s: see the logs in %s."
+                .formatted(
+                    status.count(Health.UNAVAILABLE), START_LIMIT.toSeconds(), folder.path()));
+      }
     }
     // A shard survives a fault only once its third replica has caught up, which is usually at once.
     await(CATCH_UP_LIMIT, Status::allHealthy);
@@ -247,9 +261,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     try {
       var wanted = new ArrayList<>(ids);
       List<Integer> silent = silentAmong(wanted);
-      int absent = (int) silent.stream().filter(id -> process(id).isEmpty()).count();
-      folder.provideWitness(config);
-      Heap heap = silent.isEmpty() ? null : heapFor(absent, 0);
+      List<Integer> absent = silent.stream().filter(id -> process(id).isEmpty()).toList();
+      folder.provideWitness(config, absent);
+      Heap heap = silent.isEmpty() ? null : heapFor(absent.size(), 0);
       while (!silent.isEmpty()) {
         for (int id : silent) {
           if (!keepStarting(id, heap, spawned)) {
@@ -276,20 +290,28 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  /** The original of a copied folder has its name and its ports, and answers in its place. */
   private List<Integer> silentAmong(List<Integer> ids) {
     Map<Integer, NodeReport> reports = ClusterSnapshot.reportsOf(config, ids);
-    reports.forEach(
-        (id, report) -> {
-          if (!report.data().equals(folder.data(id).toString())
-              && !new NodeProcess(folder, id).isFolderInUse()) {
-            throw new Exit(
-                Exit.BAD_INPUT,
-                "the port of node %d is in use by the node that runs on %s: stop that first."
-                    .formatted(id, report.data()));
-          }
-        });
+    reports.values().forEach(this::requireOwn);
     return ids.stream().filter(id -> !reports.containsKey(id)).toList();
+  }
+
+  /** Ends the verb if it would reach the original of a copied folder. */
+  LocalCluster requireOwnNodes() {
+    silentAmong(
+        config.ids().stream().filter(id -> !new NodeProcess(folder, id).isFolderInUse()).toList());
+    return this;
+  }
+
+  /** The original of a copied folder has its name and its ports, and answers in its place. */
+  private void requireOwn(NodeReport report) {
+    if (!report.data().equals(folder.data(report.id()).toString())
+        && !new NodeProcess(folder, report.id()).isFolderInUse()) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the port of node %d is in use by the node that runs on %s: stop that first."
+              .formatted(report.id(), report.data()));
+    }
   }
 
   /**

@@ -15,6 +15,8 @@ import java.util.Locale;
  * @param inDoubt undecided votes, so a transaction counts once for each shard that awaits its end
  * @param orphaned those of them that only {@code recover} can decide, since a shard went back in
  *     time and the others have forgotten the transaction
+ * @param permanentIds the outcomes of undated ids, which are kept for ever, on the shards that
+ *     serve
  */
 public record Status(
     List<Node> nodes,
@@ -23,11 +25,16 @@ public record Status(
     List<Integer> directoryReplicas,
     Health directoryState,
     @JsonInclude(JsonInclude.Include.NON_NULL) Diagnosis directoryDiagnosis,
+    WitnessStatus witness,
     long inDoubt,
-    long orphaned) {
+    long orphaned,
+    long permanentIds) {
   /**
    * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
    * also if it answers that its disk hangs.
+   *
+   * @param oldDisk it started on a disk that had gone back, and has not caught up since
+   * @param waiting it can reach neither the directory nor a witness, to learn whether its disk has
    */
   public record Node(
       int id,
@@ -38,7 +45,9 @@ public record Status(
       Life state,
       long coordinated,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean oldDisk,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting) {}
 
   /**
    * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is

@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
@@ -180,8 +181,8 @@ class CoordinatorTest {
     List<Shard.Prepare> prepares = rig.sent(Shard.Prepare.class);
     assertThat(rig.sent(Shard.Decide.class))
         .containsOnly(
-            new Shard.Decide(prepares.get(0).attempt(), false),
-            new Shard.Decide(prepares.get(2).attempt(), false));
+            new Shard.Decide(prepares.get(0).attempt(), false, List.of()),
+            new Shard.Decide(prepares.get(2).attempt(), false, List.of(Rig.POSITION)));
   }
 
   @Test
@@ -219,7 +220,7 @@ class CoordinatorTest {
       wide.ask(new Command.Run(List.of(new Op.Add(Bytes.of("key " + count), 1))));
       if (count >= 20_000) {
         Shard.Prepare oldest = unanswered.removeFirst();
-        wide.tell(new Shard.Voted(oldest.attempt(), oldest.part().slot(), YES));
+        wide.tell(new Shard.Voted(oldest.attempt(), oldest.part().slot(), YES, Rig.POSITION));
       }
       unanswered.addAll(wide.sent(Shard.Prepare.class));
       wide.sent.clear();
@@ -451,6 +452,14 @@ class CoordinatorTest {
     assertThat(rig.answers).containsExactly(new CommandResult.TryAgain());
   }
 
+  @Test
+  void aDatedIdIsTooFarOffHoweverSoonItsRequestExpires() {
+    Bytes id = TransactionIds.dated("{" + ON_FIRST.utf8() + "}", 9_999_999_999_999L);
+    rig.ask(new Command.RunOnce(id, 1_000, List.of(new Op.Add(ON_FIRST, 1))));
+    answerExpire(new Vote.Yes(List.of()));
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.TooFar.class);
+  }
+
   /** As when a clock that was ahead is corrected just as its machine wakes. */
   @Test
   void aClockThatIsSetBackDoesNotMakeATransactionYounger() {
@@ -471,7 +480,9 @@ class CoordinatorTest {
 
   private void refuseClaim() {
     Shard.Prepare prepare = rig.sent(Shard.Prepare.class).getLast();
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT));
+    rig.tell(
+        new Shard.Voted(
+            prepare.attempt(), prepare.part().slot(), Vote.Refused.CONFLICT, Rig.POSITION));
   }
 
   private static Command.RunOnce once(long untilMillis) {
@@ -480,13 +491,15 @@ class CoordinatorTest {
 
   private Shard.Expire answerExpire(Vote vote) {
     Shard.Expire expire = rig.sent(Shard.Expire.class).getLast();
-    rig.tell(new Shard.Voted(expire.lookup().attempt(), expire.lookup().part().slot(), vote));
+    rig.tell(
+        new Shard.Voted(
+            expire.lookup().attempt(), expire.lookup().part().slot(), vote, Rig.POSITION));
     return expire;
   }
 
   /** Answers the prepare that was sent at this index. */
   private void vote(int index, Vote vote) {
     Shard.Prepare prepare = rig.sent(Shard.Prepare.class).get(index);
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote));
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote, Rig.POSITION));
   }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param forgettingPeriod a vote is kept for three to five of these, and a coordinator's clock may
  *     lag by one before its attempts are refused
- * @param retention empty to keep ids, and the traces of deleted keys, for ever
+ * @param retention empty to keep dated ids, and the traces of deleted keys, for ever
  * @param upkeep empty if forgetting may simply wait for faults to end, as in most checks. With it,
  *     votes are deleted while a shard is out, and a split outlasts its leaders. Without it, three
  *     disks of 750 MiB were full after 417 MiB of traffic. It is on in production, and otherwise
@@ -109,8 +109,8 @@ public record ParticipantSettings(
   }
 
   public static ParticipantSettings production(Duration retention) {
-    Duration kept = retention.plus(longestWait(retention));
-    // A seal takes up to two and a half periods, and must stop old copies before their id goes.
+    Duration kept = retention.plus(grace(retention));
+    // A seal takes up to two and a half periods, so that old attempts are over before their ids go.
     Duration forgettingPeriod = Collections.min(List.of(Duration.ofSeconds(5), kept.dividedBy(3)));
     return new ParticipantSettings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),
@@ -122,10 +122,10 @@ public record ParticipantSettings(
   }
 
   /**
-   * How long a transaction with an id may wait on its node and still run. Ids are kept for that
-   * much longer than the retention time.
+   * How much longer than the retention time a dated id is kept, so that a resend which is held up
+   * at the end of that time still gets its outcome.
    */
-  public static Duration longestWait(Duration retention) {
+  public static Duration grace(Duration retention) {
     return Collections.max(List.of(retention.dividedBy(4), Duration.ofSeconds(4)));
   }
 
