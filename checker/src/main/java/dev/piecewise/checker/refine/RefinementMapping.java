@@ -1,5 +1,6 @@
 package dev.piecewise.checker.refine;
 
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.module.PrimitivePiece;
@@ -15,8 +16,10 @@ import java.util.Optional;
  */
 final class RefinementMapping {
   private final List<SharedModel<?>> models = new ArrayList<>();
+  private final UserCallback userCallback;
 
   RefinementMapping(Check check) {
+    userCallback = new UserCallback(() -> "abstractionOf", check.model().orElseThrow()::name);
     for (PrimitivePiece part : check.model().orElseThrow().composition().parts()) {
       for (PrimitivePiece.Binding binding : part.bindings()) {
         if (!binding.shared().isEmpty()) {
@@ -54,6 +57,10 @@ final class RefinementMapping {
   }
 
   private Optional<Object> ofMessage(Object message) {
+    return userCallback.call(() -> abstractionOf(message));
+  }
+
+  private Optional<Object> abstractionOf(Object message) {
     Optional<Object> mapped = Optional.of(message);
     for (SharedModel<?> model : models) {
       mapped = mapped.flatMap(model::abstractionOf);
