@@ -59,6 +59,18 @@ class DeadlinesTest {
     assertThat(rig.answers).hasSize(REQUESTS);
   }
 
+  @Test
+  void aRequestsTimeCountsOnlyOnceTheEarlierOnesOfItsClientAreAnswered() {
+    IntStream.range(0, 3).forEach(_ -> rig.ask(WRITE));
+    for (Shard.Prepare prepare : rig.sent(Shard.Prepare.class)) {
+      passWithLateTicks(1_400);
+      sayYes(prepare.attempt(), prepare.part());
+    }
+
+    assertThat(rig.sent(Shard.Withdraw.class)).isEmpty();
+    assertThat(rig.answers).hasSize(3).allMatch(CommandResult.Committed.class::isInstance);
+  }
+
   /** B198. */
   @Test
   void aWriteThatAShardTurnsOutOfAHotKeysQueueIsTriedAgain() {
