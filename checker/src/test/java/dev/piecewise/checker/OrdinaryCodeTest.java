@@ -288,7 +288,8 @@ class OrdinaryCodeTest {
     Check check =
         inALibrary(
             () -> {
-              lastCalled = System.nanoTime() + new Random().nextInt() + Instant.now().toEpochMilli();
+              lastCalled =
+                  System.nanoTime() + new Random().nextInt() + Instant.now().toEpochMilli();
               return "done";
             });
     assertPasses(check.run(OPTIONS));

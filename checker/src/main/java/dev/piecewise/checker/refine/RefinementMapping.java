@@ -1,10 +1,10 @@
 package dev.piecewise.checker.refine;
 
-import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.checker.step.ObservedEvent;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.machine.SharedModel;
 import java.util.ArrayList;
 import java.util.List;
