@@ -9,19 +9,28 @@ import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.value.TraceText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** One run of a library on fresh objects. It can only go forward. */
 final class Execution implements Run {
   final List<ExecutionStep> steps = new ArrayList<>();
+
+  /** The library's reads of clocks and generators, such as "Timer.start calls System.nanoTime". */
+  final Set<String> volatileReads = new TreeSet<>();
 
   private final LibraryCheck libraryCheck;
   private final Check check;
@@ -93,7 +102,7 @@ final class Execution implements Run {
 
   private boolean isWithinConstraints() {
     for (Condition constraint : check.constraints()) {
-      if (!constraint.holds(view)) {
+      if (!UserCallback.holds(constraint, view)) {
         coverage.cutBy(constraint.name());
         return false;
       }
@@ -138,11 +147,12 @@ final class Execution implements Run {
     effects = new ArrayList<>();
     steps.add(new ExecutionStep(libraryAction, choices, null));
     bare = new OutOfMemoryTriage.Bare(bare, libraryAction.node, libraryAction.number, choices);
+    Finding finding;
     SearchWorker.enter(libraryCheck.watch(this));
+    NondeterminismDetector.begin(volatileReads);
     try {
       if (driver == null) {
         driver = libraryCheck.library.driver().apply(this);
-        libraryCheck.onDriver.accept(driver);
         view = new DriverView(driver, this);
       }
       sites.get(libraryAction.node).take(libraryAction, driver);
@@ -157,8 +167,15 @@ final class Execution implements Run {
           ViolationFound.thrown(thrown, libraryCheck.library.name(), libraryCheck.library.name())
               .violation);
     } finally {
+      finding = NondeterminismDetector.end();
       SearchWorker.enter(null);
       chooser = null;
+    }
+    if (finding != null) {
+      effects.clear(); // They may differ in a replay.
+      String library = libraryCheck.library.name();
+      ViolationFound other = violation == null ? null : new ViolationFound(violation, false);
+      violation = ViolationFound.nondeterministic(finding, library, library, other).violation;
     }
     if (written) {
       var entry = new Trace.Entry(name, choices, Step.WHOLE, effects);
@@ -169,7 +186,7 @@ final class Execution implements Run {
   private void judge() {
     if (violation == null) {
       for (Condition invariant : check.invariants()) {
-        if (!invariant.holds(view)) {
+        if (!UserCallback.holds(invariant, view)) {
           fail(Kind.INVARIANT, invariant.name(), "");
         }
       }
@@ -256,7 +273,7 @@ final class Execution implements Run {
   @Override
   public void note(Supplier<String> line) {
     if (written) {
-      effects.add("- " + Trace.oneLine(line.get()));
+      effects.add("- " + TraceText.oneLine(line.get()));
     }
   }
 }

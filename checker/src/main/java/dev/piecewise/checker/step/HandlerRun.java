@@ -4,6 +4,8 @@ import static dev.piecewise.checker.step.StepInput.kindOf;
 
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
@@ -30,6 +32,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   private final Class<?> machineClass;
   private final HandlerEffects handlerEffects = new HandlerEffects();
   private Ref<?> self;
+  private Object received;
   private boolean stopping;
   private int effects;
 
@@ -64,12 +67,24 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       boolean audited) {
     var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
     SearchWorker.enter(handlerRun);
+    NondeterminismDetector.begin(null);
+    Throwable thrown = null;
     try {
       handlerRun.dispatch();
     } catch (RuntimeException | Error e) {
-      throw ViolationFound.thrown(e, handlerRun.handler(), handlerRun.piece());
-    } finally {
-      SearchWorker.enter(null);
+      thrown = e;
+    }
+    Finding finding = NondeterminismDetector.end();
+    SearchWorker.enter(null);
+    ViolationFound failure =
+        thrown == null
+            ? null
+            : ViolationFound.thrown(thrown, handlerRun.handler(), handlerRun.piece());
+    if (finding != null) {
+      throw ViolationFound.nondeterministic(
+          finding, handlerRun.handler(), handlerRun.piece(), failure);
+    } else if (failure != null) {
+      throw failure;
     }
     if (handlerRun.stopping) {
       machineState.stop();
@@ -80,7 +95,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
         .handled(
             closedSystem.composition.parts().get(home.part()),
             handlerRun.machineClass,
-            stepInput,
+            handlerRun.received,
             handlerRun.handlerEffects);
     return handlerRun.handlerEffects;
   }
@@ -114,6 +129,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   }
 
   private void receive(InFlightMessage inFlightMessage) {
+    received = inFlightMessage.message();
     if (home.isShared()) {
       self = inFlightMessage.to();
     }

@@ -1,9 +1,9 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Violation;
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ public final class Monitors {
               () -> "the factory of the monitor \"" + watch.name() + "\"",
               () -> closedSystem.composition.name(watch.scope()));
       all.add(userCallback.call(watch.factory()));
-      closedSystem.vet(all.getLast().getClass(), closedSystem.composition.name(watch.scope()));
     }
   }
 
