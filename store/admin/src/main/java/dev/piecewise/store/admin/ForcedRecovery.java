@@ -9,6 +9,7 @@ import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.ChangeReport;
 import dev.piecewise.store.server.node.InitialPlacement;
 import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.MarkedIds;
 import dev.piecewise.store.server.node.RecoveryState;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
@@ -73,6 +74,8 @@ final class ForcedRecovery {
   private final Instant deadline;
   private final Listener listener;
   private final Losses losses;
+  private final UncertainIds uncertainIds =
+      new UncertainIds((node, step) -> call(node, step, MarkedIds.class));
   private final long name = System.currentTimeMillis() << CLOCK_SHIFT;
   private final Map<Integer, Instant> leaderlessSince = new HashMap<>();
   private final Map<Integer, RecoveryState> states = new TreeMap<>();
@@ -128,6 +131,36 @@ final class ForcedRecovery {
             "the time ran out while waiting for " + awaited.get() + ". Run recover again.");
       }
       Thread.sleep(PAUSE);
+    }
+  }
+
+  /**
+   * Waits until the listed transactions, and those whose outcomes were guessed, are on record as
+   * uncertain. This comes last, since reconciliation may give their slots to other shards.
+   */
+  void awaitUncertainOutcomes(List<String> guessedHex) throws InterruptedException {
+    losses.ids().forEach(uncertainIds::add);
+    guessedHex.forEach(uncertainIds::add);
+    while (!uncertainIds.areConfirmed()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new Exit(
+            Exit.INCONCLUSIVE,
+            "the time ran out before every listed id was marked as uncertain. Do not send them"
+                + " again.");
+      }
+      Thread.sleep(PAUSE);
+      states.clear();
+      try {
+        ClusterSnapshot.of(cluster.config())
+            .reports()
+            .keySet()
+            .forEach(node -> states.put(node, ask(node, List.of("WAITING"), List.of())));
+        if (!states.isEmpty()) {
+          uncertainIds.send(survivorsIn(newest()));
+        }
+      } catch (Exit _) {
+        // A node has stopped meanwhile. The next round goes on with the others.
+      }
     }
   }
 
@@ -412,10 +445,12 @@ final class ForcedRecovery {
       if (!due.isEmpty() && !haveNotedTheirLoss(all)) {
         return;
       } else if (due.isEmpty() || losses.areListed(all)) {
+        uncertainIds.send(all);
         due.forEach(this::force);
       } else {
         // This may take long, so the shards are looked at again before any is forced.
         losses.list(all);
+        losses.ids().forEach(uncertainIds::add);
       }
     }
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -37,6 +38,7 @@ final class Losses {
    * A transaction that is aborted, or stays applied on only some of its shards.
    *
    * @param id the client's, or null if it has none or no shard still knows it
+   * @param idHex the same in hexadecimal, since an id need not be text
    * @param slots one for each of its parts
    * @param lostOn the shards that lack their parts
    * @param keys for each shard that shows it, the keys there, unless that shard has forgotten them
@@ -45,6 +47,7 @@ final class Losses {
       String attempt,
       String began,
       String id,
+      String idHex,
       List<Integer> slots,
       List<Integer> lostOn,
       SortedMap<Integer, SortedSet<String>> keys) {
@@ -123,6 +126,14 @@ final class Losses {
     this.listener = listener;
   }
 
+  /** The ids of the transactions that it has listed, in hexadecimal. */
+  List<String> ids() {
+    return told.stream()
+        .map(it -> it instanceof Transaction transaction ? transaction.idHex() : null)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   boolean areListed(List<SurvivingReplicas> groups) {
     return listed.containsAll(damagedAmong(groups));
   }
@@ -199,11 +210,17 @@ final class Losses {
       }
       SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();
       keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
-      String id = sign.id() == null && before != null ? before.id() : sign.id();
+      boolean namedBefore = sign.id() == null && before != null;
       found.put(
           attemptId,
           new Transaction(
-              attemptId.toString(), timeOf(attemptId.stamp()), id, sign.slots(), lostOn, keys));
+              attemptId.toString(),
+              timeOf(attemptId.stamp()),
+              namedBefore ? before.id() : sign.id(),
+              namedBefore ? before.idHex() : sign.idHex(),
+              sign.slots(),
+              lostOn,
+              keys));
     }
   }
 

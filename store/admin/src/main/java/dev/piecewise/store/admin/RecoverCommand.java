@@ -134,6 +134,7 @@ public final class RecoverCommand implements Callable<Integer> {
     if (!reconciliation.done()) {
       throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");
     }
+    recovery.awaitUncertainOutcomes(reconciliation.guessedIds());
     awaitDropOfRemoved(cluster, deadline);
     return Exit.HELD;
   }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -45,6 +46,15 @@ final class ShardReconciliation {
    * @param obstacle null if it is done, and otherwise why it stopped
    */
   record Report(boolean done, String obstacle, List<Slots> slots, List<Transaction> transactions) {
+    /** In hexadecimal. */
+    List<String> guessedIds() {
+      return transactions.stream()
+          .filter(Transaction::guessed)
+          .map(Transaction::idHex)
+          .filter(Objects::nonNull)
+          .toList();
+    }
+
     String conclusion() {
       return "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
           .formatted(transactions.stream().filter(Transaction::guessed).count());

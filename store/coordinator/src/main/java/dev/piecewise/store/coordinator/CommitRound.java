@@ -76,7 +76,8 @@ final class CommitRound implements ShardRound {
                     transactionAge,
                     partitionedTransaction.slots(),
                     partitionedTransaction.parts().get(part),
-                    self);
+                    self,
+                    partitionedTransaction.idBeside(part));
         calls.add(new Call(slot, request));
       }
     }

@@ -119,15 +119,17 @@ final class IdempotentTransaction implements CommandHandler {
   }
 
   private CommandResult meet(RecordedOutcome known) {
-    return known.fingerprint().equals(proposed.fingerprint())
+    return known.isUncertain() || known.fingerprint().equals(proposed.fingerprint())
         ? answer(known)
         : new CommandResult.IdReused();
   }
 
   private static CommandResult answer(RecordedOutcome recordedOutcome) {
-    return recordedOutcome.declinedAt() == RecordedOutcome.COMMITTED
-        ? new CommandResult.Committed(List.of())
-        : new CommandResult.Declined(recordedOutcome.declinedAt(), OpFailure.CONDITION);
+    return switch (recordedOutcome.declinedAt()) {
+      case RecordedOutcome.COMMITTED -> new CommandResult.Committed(List.of());
+      case RecordedOutcome.UNCERTAIN -> new CommandResult.Uncertain();
+      default -> new CommandResult.Declined(recordedOutcome.declinedAt(), OpFailure.CONDITION);
+    };
   }
 
   /** Asks what is on record for an id. */

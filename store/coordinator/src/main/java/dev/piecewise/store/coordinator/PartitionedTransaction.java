@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -48,6 +49,11 @@ record PartitionedTransaction(
     }
     return new PartitionedTransaction(
         List.copyOf(parts), List.copyOf(slots), List.copyOf(partOfOp));
+  }
+
+  /** The id that a part other than this one claims. */
+  Optional<Bytes> idBeside(int part) {
+    return part == 0 ? Optional.empty() : parts.getFirst().claim().map(Subtransaction.IdClaim::id);
   }
 
   /**

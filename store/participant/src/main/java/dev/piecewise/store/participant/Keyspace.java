@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
@@ -103,16 +104,39 @@ final class Keyspace {
     if (subtransaction.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
       Subtransaction.IdClaim idClaim = subtransaction.claim().get();
+      // An operator may have marked the id while this attempt held it.
+      RecordedOutcome outcome =
+          rowCache
+              .outcome(idClaim.id())
+              .filter(RecordedOutcome::isUncertain)
+              .orElse(idClaim.outcome());
       write(
           RowKeys.id(idClaim.id()),
           new ShardRow.OutcomeRecord(
-              idClaim.outcome(),
+              outcome,
               voteEvaluator.generation(),
               acrossShards.map(pendingRequest -> pendingRequest.attemptId),
               acrossShards.map(pendingRequest -> pendingRequest.slots).orElse(List.of()),
               !TransactionIds.isDated(idClaim.id())));
     }
     logCountUnless(before);
+  }
+
+  /** The attempt that committed stays on record, since an {@link OutcomeSearch} may need it. */
+  void markUncertain(Bytes id) {
+    ShardRow.KeyCount before = count;
+    Bytes row = RowKeys.id(id);
+    var known = Optional.ofNullable((ShardRow.OutcomeRecord) rowCache.get(row));
+    write(
+        row,
+        new ShardRow.OutcomeRecord(
+            RecordedOutcome.uncertain(),
+            voteEvaluator.generation(),
+            known.flatMap(ShardRow.OutcomeRecord::attempt),
+            known.map(ShardRow.OutcomeRecord::slots).orElse(List.of()),
+            !TransactionIds.isDated(id)));
+    logCountUnless(before);
+    writePipeline.keepReadsBehind();
   }
 
   /** Adds an undated id's outcome that the first release wrote to the count. */

@@ -94,7 +94,9 @@ public final class OrphanResolver {
     for (AttemptId attemptId : open) {
       cases.get(attemptId).decided = true;
       Decision decision = decision(attemptId);
-      var order = new Reconciliation.ForceDecision(attemptId, decision.commits());
+      var order =
+          new Reconciliation.ForceDecision(
+              attemptId, decision.commits(), decision.basis() == Basis.GUESS);
       for (int shard : decision.shards()) {
         topology.rangesOf(shard).forEach(range -> Reconciler.send(range.owner(), order, context));
       }

@@ -193,8 +193,8 @@ final class PartialVoteCollector {
   /** A vote without slots is needed by no other shard, or is a no, for which the seal stands. */
   private boolean isNeedless(AttemptId attemptId, Object vote) {
     return switch (vote) {
-      case ShardRow.VoteRecord(_, var slots) -> mayHaveDeleted(attemptId, slots);
-      case ShardRow.AbridgedVote(var slots) -> mayHaveDeleted(attemptId, slots);
+      case ShardRow.VoteRecord(_, var slots, _) -> mayHaveDeleted(attemptId, slots);
+      case ShardRow.AbridgedVote(var slots, _) -> mayHaveDeleted(attemptId, slots);
       default -> false;
     };
   }

@@ -27,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
@@ -78,6 +79,9 @@ public final class Participant implements Machine<Object> {
 
   /** Only what others have said. A reign adds the shard's own splits, which it may yet lose. */
   private ShardMap map;
+
+  /** Those that an operator has listed, until this replica as the leader has recorded that. */
+  private final Set<Bytes> uncertainIds = new TreeSet<>();
 
   private int leader = Shard.NO_LEADER;
 
@@ -161,6 +165,9 @@ public final class Participant implements Machine<Object> {
     if (learnsFrom(message, context)) {
       return;
     }
+    if (message instanceof Reconciliation.MarkUncertain(var ids)) {
+      uncertainIds.addAll(ids);
+    }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
       clients.add(client.get());
@@ -192,6 +199,7 @@ public final class Participant implements Machine<Object> {
         shardLeader =
             new ShardLeader(
                 new LeaderState(shard, foundedWith, map, number, participantSettings),
+                uncertainIds,
                 participantSettings);
         shardLeader.begin(context);
       }

@@ -66,6 +66,9 @@ final class PendingRequest implements RowTask {
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
+  /** See {@link Shard.Prepare#id}. It is empty if an earlier leader voted. */
+  Optional<Bytes> idElsewhere = Optional.empty();
+
   private PendingRequest(
       AttemptId attemptId,
       Rank rank,
@@ -88,8 +91,11 @@ final class PendingRequest implements RowTask {
 
   static PendingRequest of(Shard.Prepare prepare) {
     var rank = new Rank(prepare.age(), prepare.attempt());
-    return new PendingRequest(
-        prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
+    var pendingRequest =
+        new PendingRequest(
+            prepare.attempt(), rank, prepare.slots(), prepare.part(), prepare.client());
+    pendingRequest.idElsewhere = prepare.id();
+    return pendingRequest;
   }
 
   static PendingRequest of(Shard.Read read) {

@@ -26,6 +26,7 @@ final class PrepareHandler {
   private final PartialVoteCollector partialVoteCollector;
   private final ShardAdmission shardAdmission;
   private final LargeValueLoader largeValueLoader;
+  private final UncertainOutcomes uncertainOutcomes;
   private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
   private final SortedMap<AttemptId, PendingRequest> waiting = new TreeMap<>();
@@ -38,6 +39,7 @@ final class PrepareHandler {
       PreparedTransactions preparedTransactions,
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
+      UncertainOutcomes uncertainOutcomes,
       ParticipantSettings participantSettings) {
     rowCache = leaderState.rowCache;
     writePipeline = leaderState.writePipeline;
@@ -47,6 +49,7 @@ final class PrepareHandler {
     deferredVoteReplies = leaderState.deferredVoteReplies;
     shardAdmission = leaderState.shardAdmission;
     largeValueLoader = leaderState.largeValueLoader;
+    this.uncertainOutcomes = uncertainOutcomes;
     this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
@@ -214,7 +217,8 @@ final class PrepareHandler {
   }
 
   private void vote(PendingRequest pendingRequest, Context context) {
-    if (!largeValueLoader.allowVoteOn(pendingRequest)) {
+    if (uncertainOutcomes.holdsBack(pendingRequest.subtransaction)
+        || !largeValueLoader.allowVoteOn(pendingRequest)) {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
       return;
     }
@@ -234,9 +238,13 @@ final class PrepareHandler {
     if (abridges) {
       context.mark("abridged a vote");
       pendingRequest.unabridged = vote;
-      log(pendingRequest.attemptId, new ShardRow.AbridgedVote(pendingRequest.slots));
+      log(
+          pendingRequest.attemptId,
+          new ShardRow.AbridgedVote(pendingRequest.slots, pendingRequest.idElsewhere));
     } else if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
-      log(pendingRequest.attemptId, new ShardRow.VoteRecord(vote, pendingRequest.slots));
+      log(
+          pendingRequest.attemptId,
+          new ShardRow.VoteRecord(vote, pendingRequest.slots, pendingRequest.idElsewhere));
     } else {
       cast(pendingRequest.attemptId, vote);
     }

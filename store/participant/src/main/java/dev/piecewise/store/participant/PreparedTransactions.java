@@ -190,7 +190,8 @@ final class PreparedTransactions {
         context.mark("dropped the results of a decided vote");
         leaderState.rowCache.put(
             RowKeys.vote(attemptId),
-            new ShardRow.AbridgedVote(holders.get(attemptId).pendingRequest.slots));
+            new ShardRow.AbridgedVote(
+                holders.get(attemptId).pendingRequest.slots, leaderState.rowCache.idOf(attemptId)));
       }
     }
   }
@@ -216,6 +217,21 @@ final class PreparedTransactions {
     if (attemptId.equals(askedAbout)) {
       endQuiet(context);
     }
+  }
+
+  /** A guess marks the id before it frees it, or a resend could apply the other parts again. */
+  void force(Reconciliation.ForceDecision order, Context context) {
+    context.mark(order.commit() ? "was forced to commit" : "was forced to abort");
+    Holder holder = holders.get(order.attempt());
+    if (holder != null && order.guessed()) {
+      holder
+          .pendingRequest
+          .subtransaction
+          .within(leaderState.slotOwnership.heldSlots())
+          .flatMap(Subtransaction::claim)
+          .ifPresent(claim -> leaderState.keyspace.markUncertain(claim.id()));
+    }
+    decide(order.attempt(), order.commit(), context);
   }
 
   /** A decline waits for all the votes just as a yes does, so that all were true together. */
@@ -333,7 +349,11 @@ final class PreparedTransactions {
     return new Reconciliation.Orphan(
         pendingRequest.attemptId,
         pendingRequest.slots,
-        pendingRequest.subtransaction.claim().map(Subtransaction.IdClaim::id),
+        pendingRequest
+            .subtransaction
+            .claim()
+            .map(Subtransaction.IdClaim::id)
+            .or(() -> leaderState.rowCache.idOf(pendingRequest.attemptId)),
         pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
         leaderState.rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
             || holder.stances.containsValue(VoteKind.DECLINED));

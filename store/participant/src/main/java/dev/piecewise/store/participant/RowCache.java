@@ -222,8 +222,17 @@ final class RowCache {
 
   Optional<Vote> vote(AttemptId attemptId) {
     return switch (get(RowKeys.vote(attemptId))) {
-      case ShardRow.VoteRecord(Vote vote, _) -> Optional.of(vote);
+      case ShardRow.VoteRecord(Vote vote, _, _) -> Optional.of(vote);
       case ShardRow.AbridgedVote _ -> Optional.of(ShardRow.AbridgedVote.VOTE);
+      case null, default -> Optional.empty();
+    };
+  }
+
+  /** The id that was kept with the vote on an attempt. */
+  Optional<Bytes> idOf(AttemptId attemptId) {
+    return switch (get(RowKeys.vote(attemptId))) {
+      case ShardRow.VoteRecord vote -> vote.id();
+      case ShardRow.AbridgedVote vote -> vote.id();
       case null, default -> Optional.empty();
     };
   }

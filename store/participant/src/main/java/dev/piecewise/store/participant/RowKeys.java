@@ -159,7 +159,7 @@ public final class RowKeys {
     return placed(DELETION, ScanCursors.of(key), key);
   }
 
-  static Bytes id(Bytes id) {
+  public static Bytes id(Bytes id) {
     return placed(ID, ScanCursors.of(id), id);
   }
 

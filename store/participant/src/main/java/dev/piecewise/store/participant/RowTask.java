@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** Work that needs some rows in the {@link RowCache} before it can run. */
 sealed interface RowTask
-    permits PendingRequest, RowTask.Challenge, RowTask.Recovery, RowTask.Expiry {
+    permits PendingRequest, RowTask.Challenge, RowTask.Recovery, RowTask.Expiry, RowTask.Marking {
   List<Bytes> rows();
 
   /** The attempt that it may vote on. The row of that vote is its last. */
@@ -44,4 +44,7 @@ sealed interface RowTask
 
   /** The sweep found these ids and deleted keys old enough to forget, or to count. */
   record Expiry(List<Bytes> rows) implements RowTask {}
+
+  /** An operator has listed these ids as uncertain. */
+  record Marking(List<Bytes> rows) implements RowTask {}
 }

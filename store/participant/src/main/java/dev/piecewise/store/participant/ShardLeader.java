@@ -19,6 +19,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ShardLeader {
   private final ClockQuorum clocks;
   private final SplitChildRecovery splitChildRecovery;
   private final OutcomeSearch outcomeSearch;
+  private final UncertainOutcomes uncertainOutcomes;
   private final NewAttemptFilter newAttemptFilter = new NewAttemptFilter();
   private final CommitStallDetector commitStallDetector;
   private final Duration patrolPeriod;
@@ -64,7 +66,10 @@ final class ShardLeader {
 
   private long toldBirthMillis = Long.MIN_VALUE;
 
-  ShardLeader(LeaderState leaderState, ParticipantSettings participantSettings) {
+  ShardLeader(
+      LeaderState leaderState,
+      Collection<Bytes> uncertainIds,
+      ParticipantSettings participantSettings) {
     this.leaderState = leaderState;
     int pageRows = participantSettings.limits().pageRows();
     preparedTransactions = new PreparedTransactions(leaderState, participantSettings);
@@ -73,12 +78,14 @@ final class ShardLeader {
     voteGarbageCollector =
         new VoteGarbageCollector(
             leaderState, preparedTransactions, partialVoteCollector, participantSettings);
+    uncertainOutcomes = new UncertainOutcomes(leaderState, uncertainIds, pageRows);
     prepareHandler =
         new PrepareHandler(
             leaderState,
             preparedTransactions,
             voteGarbageCollector,
             partialVoteCollector,
+            uncertainOutcomes,
             participantSettings);
     keyScans = new KeyScans(leaderState, preparedTransactions, pageRows);
     splitSender =
@@ -332,10 +339,8 @@ final class ShardLeader {
       case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
       case Reconciliation.NoteLoss(long name) -> leaderState.keyspace.noteLoss(name, forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
-      case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
-        context.mark(commit ? "was forced to commit" : "was forced to abort");
-        preparedTransactions.decide(attemptId, commit, context);
-      }
+      case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
+      case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
     }
     moveOn(context);
   }
@@ -357,6 +362,7 @@ final class ShardLeader {
     leaderState.deferredVoteReplies.written(number, context);
     leaderState.rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
+    uncertainOutcomes.written(number);
     moveHandler.written(number, context);
     moveOn(context);
   }
@@ -558,6 +564,7 @@ final class ShardLeader {
         aging.orElseThrow().expire(expiry, context);
         leaderState.writePipeline.keepReadsBehind();
       }
+      case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
       case RowTask.Recovery recovery -> {
         preparedTransactions.recover(recovery, context);
         recoveriesLeft--;
@@ -683,6 +690,7 @@ final class ShardLeader {
     if (isServing()) {
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
+      uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
     }
     if (leaderState.rowCache.hasRowsToLoad()) {
       leaderState.rowCache.askTable(context);

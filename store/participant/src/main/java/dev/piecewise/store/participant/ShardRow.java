@@ -79,24 +79,29 @@ public sealed interface ShardRow extends Table.Sized {
    *
    * @param slots those of all the attempt's parts, if it spans shards and this part held keys. A
    *     forced recovery finds by them what a shard has lost
+   * @param id the client's, if another of those parts claims it
    */
-  record VoteRecord(Vote vote, List<Integer> slots) implements ShardRow {
+  record VoteRecord(Vote vote, List<Integer> slots, Optional<Bytes> id) implements ShardRow {
+    public VoteRecord(Vote vote, List<Integer> slots) {
+      this(vote, slots, Optional.empty());
+    }
+
     @Override
     public int approximateBytes() {
-      return overheadWith(slots) + vote.resultBytes();
+      return overheadWith(slots) + id.orElse(Bytes.EMPTY).length() + vote.resultBytes();
     }
   }
 
   /**
    * In place of a {@link VoteRecord}: a yes whose results only the leader that cast it could tell.
    */
-  record AbridgedVote(List<Integer> slots) implements ShardRow {
+  record AbridgedVote(List<Integer> slots, Optional<Bytes> id) implements ShardRow {
     /** As much of the vote as it takes to decide. */
     public static final Vote VOTE = new Vote.Yes(List.of());
 
     @Override
     public int approximateBytes() {
-      return overheadWith(slots);
+      return overheadWith(slots) + id.orElse(Bytes.EMPTY).length();
     }
   }
 

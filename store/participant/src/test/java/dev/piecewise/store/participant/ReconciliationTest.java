@@ -74,16 +74,56 @@ class ReconciliationTest {
   }
 
   @Test
+  void aGuessLeavesItsIdUncertain() {
+    found(3, Map.of());
+    transactAndRollBack(List.of(claim(), add(1), add(2)), 0);
+
+    assertThat(reconcile().decisions()).extracting(Decision::basis).containsExactly(Basis.GUESS);
+    assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
+  }
+
+  @Test
+  void aReplicaThatComesToLeadRecordsAListedIdBeforeItServesIt() {
+    found(3, Map.of());
+    var participant = new Participant(founding, 0, SETTINGS);
+    Ref<?> address = Shard.at(0, 0);
+    outside().send(address.as(Table.CLIENT), new Table.BecameFollower(Table.NO_LEADER));
+    pass(1);
+    store.simulation.add(participant, address, Participant.INTERFACES);
+    // The claimed id comes on a later page, long after the leader has begun to serve.
+    var ids = new ArrayList<>(List.of(KEYS.getFirst()));
+    IntStream.range(0, 20_000)
+        .forEach(it -> ids.add(Bytes.of("!{" + KEYS.getFirst().utf8() + "}" + it)));
+    participant.receive(new Reconciliation.MarkUncertain(ids), store.simulation.contextOf(address));
+    store.tables.getFirst().beginNextReign(store.simulation.contextOf(address.as(Table.REPLICA)));
+
+    assertThat(store.run(claim())).isEqualTo(Vote.Refused.BUSY);
+    pass(5);
+    assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
+    assertThat(participant.status().permanentIds()).isEqualTo(ids.size());
+  }
+
+  @Test
+  void anIdStaysUncertainThoughTheAttemptThatHeldItCommits() {
+    found(3, Map.of());
+    Participant leader = transactAndRollBack(List.of(claim(), add(1)), 0).getFirst();
+    AttemptId held =
+        ((ShardRow.Prepared) store.tables.getFirst().rows.get(RowKeys.undecided(0))).attempt();
+    outside()
+        .send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEYS.getFirst())));
+    pass(1);
+    outside().send(Reconciliation.at(0, 0), new Reconciliation.ForceDecision(held, true, false));
+    pass(1);
+
+    assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
+    assertThat(leader.status().permanentIds()).isOne();
+  }
+
+  @Test
   void theOutcomeOfItsIdCommitsAnAttemptOnEveryShardThatHoldsIt() {
     found(3, Map.of());
     Bytes id = KEYS.getFirst();
-    var idClaim =
-        new Subtransaction.IdClaim(
-            id,
-            new RecordedOutcome(
-                Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED));
-    transactAndRollBack(
-        List.of(new Subtransaction(Optional.of(idClaim), List.of()), add(1), add(2)), 1, 2);
+    transactAndRollBack(List.of(claim(), add(1), add(2)), 1, 2);
 
     assertThat(reconcile().decisions())
         .extracting(Decision::id, Decision::shards, Decision::basis)
@@ -533,6 +573,14 @@ class ReconciliationTest {
 
   private long census(int shard) {
     return ((ShardRow.KeyCount) store.tables.get(shard).rows.get(RowKeys.CENSUS)).keys();
+  }
+
+  /** Of an id on the first shard. */
+  private static Subtransaction claim() {
+    var outcome =
+        new RecordedOutcome(Bytes.EMPTY, RecordedOutcome.NO_DEADLINE, RecordedOutcome.COMMITTED);
+    return new Subtransaction(
+        Optional.of(new Subtransaction.IdClaim(KEYS.getFirst(), outcome)), List.of());
   }
 
   private static Subtransaction add(int shard) {

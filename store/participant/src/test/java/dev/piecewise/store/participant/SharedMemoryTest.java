@@ -63,7 +63,7 @@ class SharedMemoryTest {
     assertThat(
             List.of(
                 new ShardRow.VoteRecord(ShardRow.AbridgedVote.VOTE, slots),
-                new ShardRow.AbridgedVote(slots),
+                new ShardRow.AbridgedVote(slots, Optional.empty()),
                 new ShardRow.Prepared(null, null, slots, subtransaction, null)))
         .allMatch(row -> row.approximateBytes() >= 2 * slots.size());
   }

@@ -98,7 +98,9 @@ class LossesTest {
   }
 
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
-    signs.get(shard).add(new Sign(new AttemptId(stamp, 0, 0), kind, slots, null, List.of(keys)));
+    signs
+        .get(shard)
+        .add(new Sign(new AttemptId(stamp, 0, 0), kind, slots, null, null, List.of(keys)));
   }
 
   /** A second listing must repeat nothing. */

@@ -56,8 +56,25 @@ public final class Reconciliation {
   /** Looks for an id in this slot whose outcome the attempt wrote. Answered by {@link Evidence}. */
   public record FindOutcome(AttemptId attempt, int slot, Ref<Input> reconciler) implements Order {}
 
-  /** Decides an {@link Orphan}. */
-  public record ForceDecision(AttemptId attempt, boolean commit) implements Order {}
+  /**
+   * Decides an {@link Orphan}.
+   *
+   * @param guessed whether it is an abort of what may have committed elsewhere. An id that the
+   *     attempt holds then becomes uncertain
+   */
+  public record ForceDecision(AttemptId attempt, boolean commit, boolean guessed)
+      implements Order {}
+
+  /**
+   * Gives these ids the outcome {@link RecordedOutcome#UNCERTAIN}, in place of any other and for
+   * good. A replica that does not lead keeps the order in memory, and if it comes to lead, serves
+   * none of the ids before it has obeyed. It is not answered: the table shows when it is done.
+   */
+  public record MarkUncertain(List<Bytes> ids) implements Order {
+    public MarkUncertain {
+      ids = List.copyOf(ids);
+    }
+  }
 
   /** To the reconciler. */
   public sealed interface Input {}
@@ -106,7 +123,7 @@ public final class Reconciliation {
    * An undecided attempt whose vote another shard has forgotten, so that it cannot be resolved.
    *
    * @param slots those of all its parts
-   * @param id the client's id, if it is in this shard's part
+   * @param id the client's id, if this shard's part claims it or was sent with it
    * @param keys those of this shard's part
    * @param declined whether a part is known to have been declined, so that it cannot have committed
    */

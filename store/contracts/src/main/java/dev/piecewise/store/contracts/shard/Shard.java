@@ -7,6 +7,7 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A shard: the keys and ids of some slots, and the votes on the attempts that touch them. Its
@@ -42,16 +43,28 @@ public final class Shard {
    *
    * @param slots the {@link Subtransaction#slot} of every part, this one included; one for each
    *     shard
+   * @param id the client's, if another part claims it. It is kept with the vote, so that a forced
+   *     recovery can name the transaction when that part is lost
    */
   public record Prepare(
       AttemptId attempt,
       TransactionAge age,
       List<Integer> slots,
       Subtransaction part,
-      Ref<Reply> client)
+      Ref<Reply> client,
+      Optional<Bytes> id)
       implements Request {
     public Prepare {
       slots = List.copyOf(slots);
+    }
+
+    public Prepare(
+        AttemptId attempt,
+        TransactionAge age,
+        List<Integer> slots,
+        Subtransaction part,
+        Ref<Reply> client) {
+      this(attempt, age, slots, part, client, Optional.empty());
     }
   }
 

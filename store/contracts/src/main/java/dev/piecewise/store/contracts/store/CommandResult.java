@@ -37,6 +37,12 @@ public sealed interface CommandResult {
    */
   record TooFar(long retentionMillis) implements CommandResult {}
 
+  /**
+   * A forced recovery has given up some or all of the id's transaction. No request with this id
+   * takes effect any more.
+   */
+  record Uncertain() implements CommandResult {}
+
   /** Nothing is on record for the id. */
   record Unknown() implements CommandResult {}
 

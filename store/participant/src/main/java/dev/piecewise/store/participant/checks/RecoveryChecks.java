@@ -39,13 +39,23 @@ final class RecoveryChecks {
   private RecoveryChecks() {}
 
   static List<Check> all() {
-    return List.of(orphans(), afterSplits(), duringASplit(), lostTopology(), healthy());
+    return List.of(
+        orphans(), uncertainId(), afterSplits(), duringASplit(), lostTopology(), healthy());
   }
 
   private static Check orphans() {
     return recovering("orphans", Loss.AFTER_VOTES_ARE_FORGOTTEN, 3, ShardWorkloads.PAYMENTS)
         .reachesMark("was forced to commit", "was forced to abort", "restored a seal")
         .search(Search.deep(BOUNDS, 300, 600));
+  }
+
+  private static Check uncertainId() {
+    return recovering("uncertain-id", Loss.WITH_A_LISTED_ID, 3, ShardWorkloads.PAYMENTS)
+        .invariant(
+            "an id that is marked as uncertain stays so",
+            view -> world(view).markedIdsStayUncertain())
+        .reachesMark("marked an id as uncertain", "resolved to commit")
+        .search(Search.deep(BOUNDS, 300, 400));
   }
 
   private static Check afterSplits() {
@@ -126,7 +136,16 @@ final class RecoveryChecks {
     Piece surroundings =
         Piece.model("forced recovery")
             .share(
-                () -> new RecoveryEnvironment(map, opening, children, List.of(cuts), loss),
+                () ->
+                    new RecoveryEnvironment(
+                        map,
+                        opening,
+                        children,
+                        List.of(cuts),
+                        loss,
+                        loss == Loss.WITH_A_LISTED_ID
+                            ? List.of(ShardWorkloads.DATED_ID)
+                            : List.of()),
                 addresses)
             .and(ShardPieces.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
     Integer[] nodes = shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new);

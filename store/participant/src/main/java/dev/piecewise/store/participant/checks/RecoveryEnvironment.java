@@ -1,12 +1,14 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SharedModel;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -14,6 +16,7 @@ import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
 import dev.piecewise.store.participant.Reconciler;
+import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,8 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   enum Loss {
     NEVER,
     AFTER_VOTES_ARE_FORGOTTEN,
+    /** While a shard holds an attempt. The operator then lists an id. */
+    WITH_A_LISTED_ID,
     DURING_A_SPLIT,
     AFTER_THE_SPLITS,
     /** The topology goes back too, to before the splits, and the children are gone with it. */
@@ -64,6 +69,11 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   /** What is left of each table that has lost writes, until it is restarted from that. */
   private final SortedMap<Integer, TableContents> surviving = new TreeMap<>();
 
+  /** The ids that the operator has yet to see marked as uncertain, and those that were. */
+  private final List<Bytes> listed;
+
+  private final SortedSet<Bytes> marked = new TreeSet<>();
+
   private ShardMap topology;
   private long epoch;
 
@@ -81,7 +91,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       Map<Integer, TableContents> opening,
       List<ShardMap.Owner> children,
       List<Integer> cuts,
-      Loss loss) {
+      Loss loss,
+      List<Bytes> listed) {
+    this.listed = new ArrayList<>(listed);
     this.founding = founding;
     this.children = children;
     this.loss = loss;
@@ -103,7 +115,19 @@ final class RecoveryEnvironment implements SharedModel<Object> {
   }
 
   boolean isAtRest() {
-    return !reconciling && split == null && uninformed.isEmpty();
+    return !reconciling && listed.isEmpty() && split == null && uninformed.isEmpty();
+  }
+
+  boolean markedIdsStayUncertain() {
+    return marked.stream().allMatch(this::isUncertain);
+  }
+
+  private boolean isUncertain(Bytes id) {
+    return rowsOf(topology.ownerOf(Slots.of(id)).shard()).stream()
+        .anyMatch(
+            row ->
+                row.key().equals(RowKeys.id(id))
+                    && ((ShardRow.OutcomeRecord) row.value()).outcome().isUncertain());
   }
 
   Reconciler.Progress progress() {
@@ -184,6 +208,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     if (!lost && mayLoseData()) {
       actions.may("lose data", this::loseData);
     }
+    if (lost && !listed.isEmpty()) {
+      actions.will("mark an id as uncertain", this::markUncertain);
+    }
     if (surviving.isEmpty()) {
       offerOperator(actions);
     }
@@ -208,6 +235,7 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     return switch (loss) {
       case NEVER -> false;
       case AFTER_VOTES_ARE_FORGOTTEN -> forgottenBelow() > 0;
+      case WITH_A_LISTED_ID -> values(ShardRow.Prepared.class).findAny().isPresent();
       case DURING_A_SPLIT -> split != null && parcelsTakenBy(split.child()) > 0;
       case AFTER_THE_SPLITS, WITH_THE_TOPOLOGY -> split == null && plannedSplits.isEmpty();
     };
@@ -237,6 +265,19 @@ final class RecoveryEnvironment implements SharedModel<Object> {
           }
         });
     histories.clear();
+  }
+
+  /** As the command does: before and after the shards are forced, until a table shows it. */
+  private void markUncertain(ModelContext step) {
+    Bytes id = listed.getFirst();
+    if (surviving.isEmpty() && isUncertain(id)) {
+      marked.add(listed.removeFirst());
+      return;
+    }
+    ShardMap.Owner owner = topology.ownerOf(Slots.of(id));
+    var order = new Reconciliation.MarkUncertain(List.of(id));
+    Context operator = step.at(Reconciliation.RECONCILER.at(OPERATORS_NODE));
+    owner.nodes().forEach(node -> operator.send(Reconciliation.at(node, owner.shard()), order));
   }
 
   private void force(int shard, ModelContext step) {

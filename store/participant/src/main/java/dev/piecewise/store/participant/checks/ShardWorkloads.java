@@ -36,7 +36,7 @@ final class ShardWorkloads {
 
   static final long DEADLINE_MILLIS = 5;
 
-  private static final Bytes DATED_ID = TransactionIds.dated("{n}", DEADLINE_MILLIS);
+  static final Bytes DATED_ID = TransactionIds.dated("{n}", DEADLINE_MILLIS);
 
   static final List<ShardWorkItem> ONE_TRANSFER = List.of(transfer(0, 0, HERE, THERE, 1));
 

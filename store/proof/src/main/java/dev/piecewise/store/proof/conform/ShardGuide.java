@@ -112,7 +112,7 @@ final class ShardGuide implements Guide<ShardModel> {
 
   private void logged(int shard, Disk.Change change, ModelControl<ShardModel> lineage) {
     switch (change) {
-      case Disk.Put(Bytes row, ShardRow.VoteRecord(Vote vote, _))
+      case Disk.Put(Bytes row, ShardRow.VoteRecord(Vote vote, _, _))
           when !(vote instanceof Vote.Refused) ->
           voted(shard, RowKeys.attemptIn(row), vote, lineage);
       case Disk.Put(Bytes row, ShardRow.AbridgedVote _) ->

@@ -68,7 +68,7 @@ final class ShardRows {
       case ShardRow.OutcomeRecord(var recordedOutcome, long generation, _, _, _) when isOwn(row) ->
           shardContents.put(
               RowKeys.keyIn(row.key()), new ShardContents.IdRecord(recordedOutcome, generation));
-      case ShardRow.VoteRecord(Vote vote, _) -> votes.put(RowKeys.attemptIn(row.key()), vote);
+      case ShardRow.VoteRecord(Vote vote, _, _) -> votes.put(RowKeys.attemptIn(row.key()), vote);
       case ShardRow.AbridgedVote _ ->
           throw new ValidationInconclusive("the recording starts with an abridged vote");
       case ShardRow.Prepared it when it.part().slots().anyMatch(slots::contains) -> {

@@ -21,6 +21,9 @@ public final class ResultReplies {
       case CommandResult.Unknown _ -> new RespReply.Status("UNKNOWN");
       case CommandResult.IdReused _ ->
           new RespReply.Problem("IDREUSED the id belongs to another transaction");
+      case CommandResult.Uncertain _ ->
+          new RespReply.Problem(
+              "UNCERTAIN recover gave up some or all of this transaction; check its keys");
       case CommandResult.Expired _ ->
           new RespReply.Problem("EXPIRED the time given by UNTIL or by the id has passed");
       case CommandResult.TooFar(long millis) ->

@@ -37,7 +37,13 @@ public record AttemptEvidence(
    *
    * @param slots those of all the attempt's parts. A refusal has none
    * @param id the client's, or null if the row does not have it
+   * @param idHex the same in hexadecimal, since an id need not be text
    */
   public record Sign(
-      AttemptId attempt, Kind kind, List<Integer> slots, String id, List<String> keys) {}
+      AttemptId attempt,
+      Kind kind,
+      List<Integer> slots,
+      String id,
+      String idHex,
+      List<String> keys) {}
 }

@@ -95,29 +95,39 @@ final class AttemptEvidenceReader {
       case ShardRow.Watermarks marks ->
           forgottenBelow = Math.max(forgottenBelow, marks.forgottenBelow());
       case ShardRow.PartialGcProgress it -> thinned.addAll(it.stretches());
-      case ShardRow.VoteRecord(Vote.Yes _, var slots) ->
-          note(RowKeys.attemptIn(row), Kind.YES, slots, null, List.of());
-      case ShardRow.VoteRecord(_, var slots) ->
-          note(RowKeys.attemptIn(row), Kind.NO, slots, null, List.of());
-      case ShardRow.AbridgedVote(var slots) ->
-          note(RowKeys.attemptIn(row), Kind.YES, slots, null, List.of());
+      case ShardRow.VoteRecord(Vote vote, var slots, var id) ->
+          note(
+              RowKeys.attemptIn(row),
+              vote instanceof Vote.Yes ? Kind.YES : Kind.NO,
+              slots,
+              id,
+              List.of());
+      case ShardRow.AbridgedVote(var slots, var id) ->
+          note(RowKeys.attemptIn(row), Kind.YES, slots, id, List.of());
       case ShardRow.Prepared(var attemptId, _, var slots, Subtransaction subtransaction, _) ->
           note(
               attemptId,
               Kind.KEYS,
               slots,
-              subtransaction.claim().map(idClaim -> idClaim.id().utf8()).orElse(null),
+              subtransaction.claim().map(Subtransaction.IdClaim::id),
               subtransaction.ops().stream().map(Op::key).distinct().map(Bytes::utf8).toList());
       case ShardRow.OutcomeRecord(_, _, var attempt, var slots, _) when attempt.isPresent() ->
-          note(attempt.get(), Kind.OUTCOME, slots, RowKeys.keyIn(row).utf8(), List.of());
+          note(attempt.get(), Kind.OUTCOME, slots, Optional.of(RowKeys.keyIn(row)), List.of());
       default -> {}
     }
   }
 
   private void note(
-      AttemptId attemptId, Kind kind, List<Integer> slots, String id, List<String> keys) {
+      AttemptId attemptId, Kind kind, List<Integer> slots, Optional<Bytes> id, List<String> keys) {
     if (attemptId.stamp() >= leastStamp && (kind == Kind.NO || !slots.isEmpty())) {
-      signs.add(new Sign(attemptId, kind, slots, id, keys));
+      signs.add(
+          new Sign(
+              attemptId,
+              kind,
+              slots,
+              id.map(Bytes::utf8).orElse(null),
+              id.map(MarkedIds::hexOf).orElse(null),
+              keys));
     }
   }
 

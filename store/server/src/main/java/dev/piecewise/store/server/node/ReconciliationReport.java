@@ -39,12 +39,14 @@ public record ReconciliationReport(
    * A transaction that the shards could not decide by themselves.
    *
    * @param id the client's, or null if it had none or no shard still knows it
+   * @param idHex the same in hexadecimal, since an id need not be text
    * @param keys those on the {@code shards} that still held it; the others are not known
    * @param basis the name of an {@link OrphanResolver.Basis}, in lower case
    */
   public record Transaction(
       String attempt,
       String id,
+      String idHex,
       List<String> keys,
       List<Integer> shards,
       boolean committed,
@@ -54,6 +56,7 @@ public record ReconciliationReport(
       return new Transaction(
           decision.attempt().toString(),
           decision.id().map(Bytes::utf8).orElse(null),
+          decision.id().map(MarkedIds::hexOf).orElse(null),
           decision.keys().stream().map(Bytes::utf8).toList(),
           decision.shards(),
           decision.commits(),

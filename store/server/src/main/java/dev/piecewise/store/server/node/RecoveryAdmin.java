@@ -27,19 +27,22 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the steps of {@code recover} on one node. LOG and ROWS are answered with {@link
- * AttemptEvidence}, and LOSS with the last that the shard's table has. Each other is answered with
- * its {@link RecoveryState}, and the machines ignore one that does not fit their state.
+ * AttemptEvidence}, UNCERTAIN with {@link MarkedIds}, and LOSS with the last that the shard's table
+ * has. Each other is answered with its {@link RecoveryState}, and the machines ignore one that does
+ * not fit their state.
  *
  * <pre>
  * PIECEWISE RECOVER WAITING
  * PIECEWISE RECOVER LOG shard stamp position last
  * PIECEWISE RECOVER ROWS shard stamp key
  * PIECEWISE RECOVER LOSS shard name
+ * PIECEWISE RECOVER UNCERTAIN shard id…
  * PIECEWISE RECOVER OPEN
  * PIECEWISE RECOVER CHART
  * PIECEWISE RECOVER LOST node…
@@ -69,6 +72,8 @@ record RecoveryAdmin(Node node, Topology founding) {
       return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
     } else if (step.equals("LOSS") && words.size() == 3) {
       return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
+    } else if (step.equals("UNCERTAIN") && words.size() > 2) {
+      return markUncertain(Integer.parseInt(words.get(1)), words.subList(2, words.size()));
     } else if (step.equals("OPEN")) {
       node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.OpenDirectory());
     } else if (step.equals("CHART")) {
@@ -98,8 +103,8 @@ record RecoveryAdmin(Node node, Topology founding) {
               Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, LOSS, OPEN, CHART, LOST, SPLIT, DIRECTORY, FORCE or"
-              + " SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, LOSS, UNCERTAIN, OPEN, CHART, LOST, SPLIT, DIRECTORY,"
+              + " FORCE or SALVAGE");
     }
     return state();
   }
@@ -149,6 +154,28 @@ record RecoveryAdmin(Node node, Topology founding) {
       node.send(address, new Reconciliation.NoteLoss(name));
     }
     return noted;
+  }
+
+  /** Likewise, the answer shows what earlier orders have done. */
+  private MarkedIds markUncertain(int shard, List<String> hexIds) {
+    var address = Reconciliation.at(node.id(), shard);
+    List<Bytes> ids = hexIds.stream().map(hex -> Bytes.wrap(HexFormat.of().parseHex(hex))).toList();
+    Map<Boolean, List<Bytes>> marked =
+        node.inspectDisk(
+                address.as(Table.REPLICA),
+                TableReplica.class,
+                (_, disk) ->
+                    ids.stream()
+                        .collect(
+                            Collectors.partitioningBy(
+                                id ->
+                                    disk.get(RowKeys.id(id)) instanceof ShardRow.OutcomeRecord row
+                                        && row.outcome().isUncertain())))
+            .join();
+    if (!marked.get(false).isEmpty()) {
+      node.send(address, new Reconciliation.MarkUncertain(marked.get(false)));
+    }
+    return new MarkedIds(marked.get(true).stream().map(MarkedIds::hexOf).toList());
   }
 
   private AttemptEvidenceReader readerFor(List<String> words) {

@@ -1,0 +1,85 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/**
+ * Carries out {@link Reconciliation.MarkUncertain} on a leader, a page of ids at a time. Until an
+ * id's new outcome is committed, nothing may claim it or look it up.
+ */
+final class UncertainOutcomes {
+  private static final long NO_WRITE = Long.MAX_VALUE;
+
+  private final LeaderState leaderState;
+  private final int pageRows;
+
+  /** The replica's own set, which outlives this leadership. */
+  private final Collection<Bytes> unrecorded;
+
+  /** Those of them that this leader has yet to look at. */
+  private final NavigableSet<Bytes> queued;
+
+  /** Null unless a page is being loaded or written. */
+  private List<Bytes> page;
+
+  private long awaitedWrite = NO_WRITE;
+
+  UncertainOutcomes(LeaderState leaderState, Collection<Bytes> unrecorded, int pageRows) {
+    this.leaderState = leaderState;
+    this.unrecorded = unrecorded;
+    this.pageRows = pageRows;
+    queued = new TreeSet<>(unrecorded);
+  }
+
+  void add(List<Bytes> ids) {
+    queued.addAll(ids);
+  }
+
+  boolean holdsBack(Subtransaction subtransaction) {
+    return subtransaction.claim().isPresent()
+        && unrecorded.contains(subtransaction.claim().get().id());
+  }
+
+  /** The rows to load next, unless a page is under way or none is left. */
+  Optional<RowTask.Marking> nextPage() {
+    if (page != null || queued.isEmpty()) {
+      return Optional.empty();
+    }
+    page = new ArrayList<>();
+    while (page.size() < pageRows && !queued.isEmpty()) {
+      page.add(queued.removeFirst());
+    }
+    return Optional.of(new RowTask.Marking(page.stream().map(RowKeys::id).toList()));
+  }
+
+  /** An id that a split has taken away is left to the operator's next order. */
+  void mark(RowTask.Marking marking, Context context) {
+    page.removeIf(id -> !leaderState.slotOwnership.owns(Slots.of(id)));
+    page.forEach(leaderState.keyspace::markUncertain);
+    leaderState.rowCache.leave(marking);
+    if (page.isEmpty()) {
+      page = null;
+      return;
+    }
+    context.mark("marked an id as uncertain");
+    awaitedWrite = leaderState.writePipeline.nextWrite();
+    leaderState.writePipeline.flush(context);
+  }
+
+  void written(long number) {
+    if (number >= awaitedWrite) {
+      page.forEach(unrecorded::remove);
+      page = null;
+      awaitedWrite = NO_WRITE;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.piecewise.store.admin;
+
+import static dev.piecewise.store.admin.PlacementTest.insist;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Shard 0 has {@code b} and lives on. Shard 1 has {@code a}, and goes back to before two payments.
+ */
+class UncertainOutcomeTest {
+  private static final Reply COMMITTED = new Reply.Status("COMMITTED");
+  private static final String KEPT_ID = "{b}kept";
+  private static final String LOST_ID = "{a}lost";
+
+  @TempDir Path dir;
+
+  @Test
+  void halfATransferIsNeitherCommittedNorAppliedAgain() throws Exception {
+    try (var cluster = TestCluster.start(dir, 5, 2, "--no-balance", "--repair-after=3600");
+        Client client = cluster.connect(0);
+        Client eager = cluster.connect(1);
+        var threads = Executors.newSingleThreadExecutor()) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,2").succeeds();
+      cluster.awaitErasures();
+      cluster.awaitHealthy();
+      cluster.kill(2);
+      assertThat(insist(client, "TXN", "{b}whole", "ADD", "b", "100")).isEqualTo(COMMITTED);
+      assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
+      // The read waits until shard 0 has applied both.
+      assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("40"));
+      List.of(3, 4).forEach(cluster::kill);
+      cluster.start(2);
+
+      // This resend is under way at the moment when shard 1 serves again.
+      Future<Reply> resent = threads.submit(() -> pay(eager, LOST_ID));
+      var report = cluster.run("recover", "--lost", "3,4", "--accept-data-loss", "--json");
+
+      assertUncertain(resent.get());
+      assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
+          .containsExactlyInAnyOrder(KEPT_ID, LOST_ID);
+      assertHalvesStay(client);
+      assertThat(cluster.status().permanentIds()).isEqualTo(3);
+
+      cluster.killAll();
+      cluster.run("up").succeeds();
+      try (Client later = cluster.connect(0)) {
+        assertHalvesStay(later);
+      }
+    }
+  }
+
+  private static void assertHalvesStay(Client client) throws IOException {
+    for (String id : List.of(KEPT_ID, LOST_ID)) {
+      assertUncertain(insist(client, "TXN.STATUS", id));
+      assertUncertain(pay(client, id));
+    }
+    assertThat(insist(client, "TXN.STATUS", "{b}whole")).isEqualTo(COMMITTED);
+    assertThat(insist(client, "MGET", "a", "b"))
+        .isEqualTo(new Reply.Sequence(List.of(new Reply.Nil(), new Reply.Bulk("40"))));
+  }
+
+  private static Reply pay(Client client, String id) throws IOException {
+    return insist(client, "TXN", id, "ADD", "b", "-30", "ADD", "a", "30");
+  }
+
+  private static void assertUncertain(Reply reply) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Failure.class, it -> assertThat(it.text()).startsWith("UNCERTAIN "));
+  }
+}
