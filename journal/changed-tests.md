@@ -643,3 +643,7 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
 | The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
 | `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |
+
+## Uncertain outcomes
+
+`RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` demands `-UNCERTAIN` of the listed id, where it demanded `UNKNOWN`. It is still one exact answer, and the old one invited a resend.
