@@ -31,4 +31,6 @@ What remains is one double fault: `recover` dies after forcing a shard, and ever
 
 An orphan that is aborted by a guess is marked by the shard that holds its id, before it frees the id. An id elsewhere is marked at the end of the run.
 
+A transaction that `recover` cannot list is not marked: one that has left no vote or id, or is beyond the 200,000 that a list holds. Its `UNKNOWN` lines say so.
+
 The mark errs towards doubt. A listed attempt may never have committed, and its id is spent all the same.

@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER ROWS shard stamp key
  * PIECEWISE RECOVER LOSS shard name
  * PIECEWISE RECOVER UNCERTAIN shard id…
+ * PIECEWISE RECOVER DISTRUST
  * PIECEWISE RECOVER OPEN
  * PIECEWISE RECOVER CHART
  * PIECEWISE RECOVER LOST node…
@@ -74,6 +75,8 @@ record RecoveryAdmin(Node node, Topology founding) {
       return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
     } else if (step.equals("UNCERTAIN") && words.size() > 2) {
       return markUncertain(Integer.parseInt(words.get(1)), words.subList(2, words.size()));
+    } else if (step.equals("DISTRUST")) {
+      node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.Distrust());
     } else if (step.equals("OPEN")) {
       node.send(DirectoryProtocol.HOST.at(node.id()), new DirectoryProtocol.OpenDirectory());
     } else if (step.equals("CHART")) {
@@ -103,8 +106,8 @@ record RecoveryAdmin(Node node, Topology founding) {
               Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, LOSS, UNCERTAIN, OPEN, CHART, LOST, SPLIT, DIRECTORY,"
-              + " FORCE or SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, LOSS, UNCERTAIN, DISTRUST, OPEN, CHART, LOST, SPLIT,"
+              + " DIRECTORY, FORCE or SALVAGE");
     }
     return state();
   }
