@@ -31,6 +31,7 @@ public final class Coordinator implements Machine<Object> {
   private final CoordinatorSettings coordinatorSettings;
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator = new AttemptIdGenerator();
+  private final DeadlineTracker deadlines;
   private final AdmissionControl admission;
   private final RequestScheduler requestScheduler;
   private boolean ticking;
@@ -38,7 +39,8 @@ public final class Coordinator implements Machine<Object> {
   public Coordinator(ShardMap map, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
     this.routingTable = new RoutingTable(map, coordinatorSettings);
-    this.admission = new AdmissionControl(routingTable, coordinatorSettings);
+    this.deadlines = new DeadlineTracker(coordinatorSettings);
+    this.admission = new AdmissionControl(routingTable, deadlines, coordinatorSettings);
     this.requestScheduler =
         new RequestScheduler(routingTable, attemptIdGenerator, admission, coordinatorSettings);
   }
@@ -79,6 +81,7 @@ public final class Coordinator implements Machine<Object> {
 
   @Override
   public void receive(Object message, Context context) {
+    deadlines.advance(context);
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Store.Departure(var client) -> admission.refuseWaiting(client, context);
@@ -92,6 +95,7 @@ public final class Coordinator implements Machine<Object> {
   @Override
   public void remind(Object tick, Context context) {
     ticking = false;
+    deadlines.advance(context);
     routingTable.tick(context);
     requestScheduler.tick(context);
     admission.tick(context);

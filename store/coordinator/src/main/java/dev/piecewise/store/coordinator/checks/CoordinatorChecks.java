@@ -157,7 +157,7 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.deadlines", List.of(Store.Request.EXPIRED, 500L, 5000L))
             .clockReadings(0, 0, 0, 0, 1000)
             .reachesMark(COMMITTED, IN_DOUBT, "withdrew an attempt")
-            .reachesMark("refused: past its deadline", "refused: after a pause")
+            .reachesMark("refused: past its deadline", "woke from a pause")
             .search(Search.deep(LOOSE, 500, 200)),
         CoordinatorScenario.large(CoordinatorWorkload.batches())
             .splitting()
