@@ -631,6 +631,18 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
 
+# Nondeterminism is caught as it runs: B28
+
+| Change | Why it is as strict |
+|---|---|
+| `OtherJvmTest` and `SuiteOrderTest` expect a `nondeterminism` violation where they expected a `CompositionError`, unless the suite's own code is at fault | The same code is refused, and the same method is named. `OtherJvmTest` now also demands a trace that replays |
+| They and `MisbehavingHandlerTest` expect other words: the draw and not the generator's constructor, the kind of set and not its field, what reflection reached and not `Method.invoke` | Only the words changed. To make a generator, and to use reflection, are now allowed |
+| `norMayAMonitorDraw` expects `inconclusive`, twice, where it expected a violation | The monitor draws only once in a JVM, so no trace could replay. It still may not pass, now also once the number has been drawn |
+| `Finds` calls the handle that it looks up | A handle that is never called cannot change a verdict |
+| `SortsByText` moved among the machines that pass, and `SortsByPartOfTheText` took its place | Its two texts differ, so it does the same in every JVM. The new one has a tie |
+| `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
+| The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
+| `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
 # Answering within 2 s: B194, B198, K5
 
 The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
@@ -698,3 +710,12 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 ## Uncertain outcomes
 
 `RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` demands `-UNCERTAIN` of the listed id, where it demanded `UNKNOWN`. It is still one exact answer, and the old one invited a resend.
+# For the queue of tests
+
+| Change | Why it is as strict |
+|---|---|
+| `PlantedBugsTest`, the heavy case of `HostileClientsTest` and `TrafficReport` have the tag `long` | None ran by default. The first two were skipped by a property, and a skip now fails CI |
+| A cluster has three cores of its own, where it shared all with up to two others. Its JVM still counts 32 processors | No limit, workload or seed changed, and nodes have as many event loops. A job that other programs starve fails CI |
+| Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
+| Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
+| The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |

@@ -1,7 +1,11 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.CompositionError;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.Finding;
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import java.util.function.Supplier;
 
 /**
@@ -11,6 +15,15 @@ import java.util.function.Supplier;
  * @param what names the code, if that has to be reported
  */
 public record UserCallback(Supplier<String> what, Supplier<String> piece) implements WatchedCall {
+  /** Asks a predicate. Throws {@link ViolationFound} if that throws. */
+  public static boolean holds(Condition condition, View view) {
+    var userCallback =
+        new UserCallback(() -> "the predicate \"" + condition.name() + "\"", () -> "the check");
+    Supplier<Boolean> test = () -> condition.predicate().test(view);
+    // A library's run is watched as a whole, by its own steps.
+    return view instanceof StateView ? userCallback.call(test) : userCallback.withoutWatchdog(test);
+  }
+
   /** Throws {@link ViolationFound} if the code throws. */
   public <T> T call(Supplier<T> code) {
     boolean outermost = !SearchWorker.isInCall();
@@ -18,7 +31,7 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
       SearchWorker.enter(this);
     }
     try {
-      return unwatched(code);
+      return withoutWatchdog(code);
     } finally {
       if (outermost) {
         SearchWorker.enter(null);
@@ -26,7 +39,32 @@ public record UserCallback(Supplier<String> what, Supplier<String> piece) implem
     }
   }
 
-  public <T> T unwatched(Supplier<T> code) {
+  /** The same, but the watchdog for hangs is not told of it. */
+  private <T> T withoutWatchdog(Supplier<T> code) {
+    if (NondeterminismDetector.isWatching()) {
+      return unwatched(code);
+    }
+    NondeterminismDetector.begin(null);
+    T value;
+    try {
+      value = unwatched(code);
+    } catch (RuntimeException | Error thrown) {
+      requireNoFinding(thrown instanceof ViolationFound other ? other : null);
+      throw thrown;
+    }
+    requireNoFinding(null);
+    return value;
+  }
+
+  private void requireNoFinding(ViolationFound other) {
+    Finding finding = NondeterminismDetector.end();
+    if (finding != null) {
+      throw ViolationFound.nondeterministic(finding, what.get(), piece.get(), other);
+    }
+  }
+
+  /** For the checker's own work on a user's objects, which may throw as well. */
+  <T> T unwatched(Supplier<T> code) {
     try {
       return code.get();
     } catch (CompositionError misuse) {
