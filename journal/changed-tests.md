@@ -723,6 +723,9 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
 | `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |
 
+## Uncertain outcomes
+
+`RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` demands `-UNCERTAIN` of the listed id, where it demanded `UNKNOWN`. It is still one exact answer, and the old one invited a resend.
 # For the queue of tests
 
 | Change | Why it is as strict |

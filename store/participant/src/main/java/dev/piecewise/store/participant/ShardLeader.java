@@ -19,6 +19,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ShardLeader {
   private final ClockQuorum clocks;
   private final SplitChildRecovery splitChildRecovery;
   private final OutcomeSearch outcomeSearch;
+  private final UncertainOutcomes uncertainOutcomes;
   private final NewAttemptFilter newAttemptFilter = new NewAttemptFilter();
   private final CommitStallDetector commitStallDetector;
   private final Duration patrolPeriod;
@@ -61,7 +63,10 @@ final class ShardLeader {
 
   private long toldBirthMillis = Long.MIN_VALUE;
 
-  ShardLeader(LeaderState leaderState, ParticipantSettings participantSettings) {
+  ShardLeader(
+      LeaderState leaderState,
+      Collection<Bytes> uncertainIds,
+      ParticipantSettings participantSettings) {
     this.leaderState = leaderState;
     int pageRows = participantSettings.limits().pageRows();
     preparedTransactions = new PreparedTransactions(leaderState, participantSettings);
@@ -70,12 +75,14 @@ final class ShardLeader {
     voteGarbageCollector =
         new VoteGarbageCollector(
             leaderState, preparedTransactions, partialVoteCollector, participantSettings);
+    uncertainOutcomes = new UncertainOutcomes(leaderState, uncertainIds, pageRows);
     prepareHandler =
         new PrepareHandler(
             leaderState,
             preparedTransactions,
             voteGarbageCollector,
             partialVoteCollector,
+            uncertainOutcomes,
             participantSettings);
     keyScans = new KeyScans(leaderState, preparedTransactions, pageRows);
     splitSender =
@@ -319,10 +326,8 @@ final class ShardLeader {
       case Reconciliation.NoteLoss(long name) ->
           leaderState.keyspace.noteLoss(name, leaderState.forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
-      case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
-        context.mark(commit ? "was forced to commit" : "was forced to abort");
-        preparedTransactions.decide(attemptId, commit, context);
-      }
+      case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
+      case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
     }
     moveOn(context);
   }
@@ -344,6 +349,7 @@ final class ShardLeader {
     leaderState.deferredVoteReplies.written(number, context);
     leaderState.rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
+    uncertainOutcomes.written(number);
     moveHandler.written(number, context);
     moveOn(context);
   }
@@ -545,6 +551,7 @@ final class ShardLeader {
         aging.orElseThrow().expire(expiry, context);
         leaderState.writePipeline.keepReadsBehind();
       }
+      case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
       case RowTask.Recovery recovery -> {
         preparedTransactions.recover(recovery, context);
         recoveriesLeft--;
@@ -670,6 +677,7 @@ final class ShardLeader {
     if (isServing()) {
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
+      uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
     }
     if (leaderState.rowCache.hasRowsToLoad()) {
       leaderState.rowCache.askTable(context);
