@@ -73,3 +73,15 @@ Before disk marks, two nodes could outvote it by their clocks. Now a node whose 
 ## B199
 
 `recover` now declares a loss, which is what makes later children draw their ids, only if there is a lost node, a group without a quorum, an earlier recovery, or a split that the topology lacks.
+
+## What was run
+
+| Script of d98a959a | Now |
+|---|---|
+| Given-up nodes are written to as they wake, cut off from the survivors (B189) | The write is refused |
+| Their ids have gone to new nodes (B189) | They exit |
+| A late node after snapshots (B16) | Its set-up stops, since the restored nodes refuse the write that used to be lost. `GenerationTest` plays the scene on, through `recover` |
+| A trial restore beside the live cluster (U9) | The cluster heals, and the copy reads none of its later writes |
+| `recover` on a healthy cluster (B199) | The next child is shard 2 |
+
+Each ran once. With the reading of the witness, the refusal of a copy, the check of a local folder and B199's condition taken out together, the four tests of those failed, each in its own place.
