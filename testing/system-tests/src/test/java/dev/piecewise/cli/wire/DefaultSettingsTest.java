@@ -61,7 +61,7 @@ class DefaultSettingsTest {
 
   /** B194. */
   @Test
-  void redissonHearsThatAWriteIsInDoubtBeforeItWouldResendIt() throws Exception {
+  void redissonHearsThatAWriteIsInDoubtBeforeItTimesOut() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1, "--suspect-after", "10000")) {
       int leader = cluster.status().ownerOf(0).leader();
       List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
