@@ -646,6 +646,32 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
 | `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
 | The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |
+# Nondeterminism is caught as it runs: B28
+
+| Change | Why it is as strict |
+|---|---|
+| `OtherJvmTest` and `SuiteOrderTest` expect a `nondeterminism` violation where they expected a `CompositionError`, unless the suite's own code is at fault | The same code is refused, and the same method is named. `OtherJvmTest` now also demands a trace that replays |
+| They and `MisbehavingHandlerTest` expect other words: the draw and not the generator's constructor, the kind of set and not its field, what reflection reached and not `Method.invoke` | Only the words changed. To make a generator, and to use reflection, are now allowed |
+| `norMayAMonitorDraw` expects `inconclusive`, twice, where it expected a violation | The monitor draws only once in a JVM, so no trace could replay. It still may not pass, now also once the number has been drawn |
+| `Finds` calls the handle that it looks up | A handle that is never called cannot change a verdict |
+| `SortsByText` moved among the machines that pass, and `SortsByPartOfTheText` took its place | Its two texts differ, so it does the same in every JVM. The new one has a tie |
+| `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
+| The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
+| `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
+# Answering within 2 s: B194, B198, K5
+
+The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
+
+| Change | Why it is as strict |
+|---|---|
+| `CoordinatorTest` waits 1.5 s and 0.5 s where it waited 4 s and 1 s, and 1.5 s in all for a shard to be down | The same assertions, at the new limits |
+| Its tests of stale transactions give the deadline in the request, and see a plain `Prepare`. `aClaimNamesTheGenerationThatItsOwnShardLastToldOf` is gone | The same assertions. The coordinator no longer dates a claim, since no id without a deadline is forgotten |
+| `Rig` and `Crowd` send requests with a deadline | As a connection does. `OverloadTest` is unchanged, and so demands no refusal under the shorter limit |
+| `coordinator.refines.stale-resend` has the deadline in its requests | The same commands, clocks, bounds and marks. The audit now has the deadline too |
+| `WideReadsTest` became part of `DeadlinesTest` | Two of its tests demanded that a crowd's narrow reads and wide writes wait for 30 s, which is now forbidden. All three kinds must be answered in 2 s, and none refused in 1.3 s. Long pipelines must still be served whole, now for all three kinds. The shard is three times as fast, as the limit is a third |
+| `InputAgeTest` asks whether input is from before a pause, and not whether a `TXN` is stale | Each case remains. Input that waited unread for a minute with no pause is now only dated, since its id cannot be forgotten. Four cases are new, one of them on a real socket |
+| `ClientSocketTest` reads the age from the calls, and holds back what follows a wide `MSET` too | The same for the age. The other is the new rule (B126) |
+| `LostCoordinatorTest` resends a write of its first round that has run out of time | It still fails on a refusal or doubt within 1.4 s, or after 5 s, which was the old limit. The fault, the load and all later demands are the same |
 # Log positions in every check
 
 [The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) has the reasons.

@@ -1,6 +1,6 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.value.TraceText;
 import java.util.Locale;
 
 /**
@@ -29,7 +29,7 @@ public record Violation(Kind kind, String promise, String blames, String detail)
   public Violation {
     // An identity hash, or the address in a lambda's name, would differ in a replay.
     promise =
-        Trace.oneLine(promise)
+        TraceText.oneLine(promise)
             .replaceAll("(?<=\\$\\$Lambda)/0x\\p{XDigit}+", "")
             .replaceAll("(?<=[\\w;])@[0-9a-f]{5,8}\\b", "@...");
   }
@@ -37,6 +37,11 @@ public record Violation(Kind kind, String promise, String blames, String detail)
   /** The kind and the promise, which together identify a violation. */
   public String headline() {
     return kind.name().toLowerCase(Locale.ROOT) + ": " + promise;
+  }
+
+  /** Whether it is that some code ran out of memory. */
+  public boolean fillsTheHeap() {
+    return promise.endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }
 
   public Violation blaming(String piece) {

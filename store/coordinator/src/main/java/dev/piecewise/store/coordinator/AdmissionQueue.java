@@ -83,11 +83,7 @@ final class AdmissionQueue {
     }
     open.queuedAtTick = ticks;
     var flow = new Flow(open.request.client(), open.request.patient());
-    Deque<OpenRequest> waiting = byFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>(4));
-    if (!waiting.isEmpty()) {
-      open.deadline.stopCounting();
-    }
-    waiting.add(open);
+    byFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>(4)).add(open);
   }
 
   OpenRequest next() {
@@ -108,10 +104,6 @@ final class AdmissionQueue {
       }
     }
     byFlow.values().removeIf(Deque::isEmpty);
-  }
-
-  void removeAll(Consumer<OpenRequest> refuse) {
-    removeFirstIf(_ -> true, refuse);
   }
 
   /** Hands over all the requests of a client. */
@@ -162,7 +154,6 @@ final class AdmissionQueue {
 
   /** One that began with no time left would only take the place of one that has some. */
   private boolean isOutOfTime(OpenRequest first, Context context) {
-    first.deadline.startCounting(context);
     return first.deadline.hasPassedBy(-leastRunMillis, context);
   }
 

@@ -17,7 +17,7 @@ class CallDeadlinesTest {
       replyAt(millis, RespReply.OK);
       deadlines.advanceTo(millis + 200);
 
-      assertThat(deadlines.behind(0)).isEqualTo(millis + 1_500);
+      assertThat(deadlines.ofJob()).isEqualTo(millis + 1_500);
       assertThat(deadlines.behind(1)).isEqualTo(millis + 3_000);
     }
   }
@@ -26,18 +26,28 @@ class CallDeadlinesTest {
   void behindAFailureThePipelineIsAnsweredBeforeAClientResendsIt() {
     arriveAt(10_000, 3);
     replyAt(11_950, ErrorReplies.IN_DOUBT);
-    assertThat(deadlines.behind(0)).isEqualTo(12_250);
+    assertThat(deadlines.ofJob()).isEqualTo(12_250);
     replyAt(12_000, RespReply.OK);
-    assertThat(deadlines.behind(0)).isEqualTo(12_250);
+    assertThat(deadlines.ofJob()).isEqualTo(12_250);
     replyAt(12_100, RespReply.OK);
 
     deadlines.arrived(1, 10_010);
-    assertThat(deadlines.behind(0)).as("the part that was read later").isEqualTo(12_260);
+    assertThat(deadlines.ofJob()).as("the part that was read later").isEqualTo(12_260);
     replyAt(12_260, ErrorReplies.REFUSED);
 
     arriveAt(12_300, 2);
     replyAt(13_700, RespReply.OK);
-    assertThat(deadlines.behind(0)).as("the next pipeline").isEqualTo(15_200);
+    assertThat(deadlines.ofJob()).as("the next pipeline").isEqualTo(15_200);
+  }
+
+  @Test
+  void butALoadOfTxnCallsGoesOnUntilItHasAPlainWrite() {
+    arriveAt(10_000, 3);
+    replyAt(20_000, ErrorReplies.TRY_AGAIN);
+    assertThat(deadlines.behind(0)).isEqualTo(21_500);
+
+    replyAt(20_010, RespReply.OK);
+    assertThat(deadlines.ofJob()).isEqualTo(12_250);
   }
 
   @Test
@@ -45,10 +55,10 @@ class CallDeadlinesTest {
     arriveAt(10_000, 1);
     deadlines.paused(13_000);
     arriveAt(13_200, 1);
-    assertThat(deadlines.behind(0)).isEqualTo(Store.Request.EXPIRED);
+    assertThat(deadlines.ofJob()).isEqualTo(Store.Request.EXPIRED);
 
     replyAt(13_200, ErrorReplies.REFUSED);
-    assertThat(deadlines.behind(0)).isEqualTo(14_700);
+    assertThat(deadlines.ofJob()).isEqualTo(14_700);
   }
 
   private void arriveAt(long millis, int calls) {
