@@ -631,6 +631,18 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
 
+# Nondeterminism is caught as it runs: B28
+
+| Change | Why it is as strict |
+|---|---|
+| `OtherJvmTest` and `SuiteOrderTest` expect a `nondeterminism` violation where they expected a `CompositionError`, unless the suite's own code is at fault | The same code is refused, and the same method is named. `OtherJvmTest` now also demands a trace that replays |
+| They and `MisbehavingHandlerTest` expect other words: the draw and not the generator's constructor, the kind of set and not its field, what reflection reached and not `Method.invoke` | Only the words changed. To make a generator, and to use reflection, are now allowed |
+| `norMayAMonitorDraw` expects `inconclusive`, twice, where it expected a violation | The monitor draws only once in a JVM, so no trace could replay. It still may not pass, now also once the number has been drawn |
+| `Finds` calls the handle that it looks up | A handle that is never called cannot change a verdict |
+| `SortsByText` moved among the machines that pass, and `SortsByPartOfTheText` took its place | Its two texts differ, so it does the same in every JVM. The new one has a tie |
+| `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
+| The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
+| `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
 # Answering within 2 s: B194, B198, K5
 
 The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
@@ -661,6 +673,21 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
 | `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
 | `placement.splitter` answers each request | The splitter's handler for that had never run |
+# Disk marks
+
+| Change | Why it is as strict |
+|---|---|
+| `placement.topology-sync` is replaced by five checks `placement.old-disks*` | It let a restart overlook one node with a later topology. They allow none that the directory has told, on any node's old disks |
+| Every check of placement has the witness's model, and a founding with a witness | Nodes are configured so. Bounds, goals and budgets are unchanged |
+| `AbsentNodeTrackerTest` and `RecoveryAdminTest` are deleted | No node is marked absent, and a restart waits for no other node. `RestartCheckTest` and `placement.old-disks.without-the-directory` show that with all others silent |
+| `DrivenDirectory` reports marks and answers as a witness; two tests' settings and `RemovedPeerTest`'s query follow the new fields | No assertion changed |
+| The traces of `store/placement`, and five of `store/proof`, were searched anew | A start takes other steps now. Each breaks the promise that it broke before, but for `reply-to-an-earlier-start`, which is the same mistake in the directory's answer |
+| `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
+| `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
+| The known issues B19, B23, B26, B73 and B135 are deleted, with what only they used of `lib/` | The scripts of B19, B26 and B73 pass. B23's finds that the shard refuses, and B135's can no longer make a node absent. `GrownClusterTest`, `OldDisksTest` and `OldDeathsTest` have the scenes |
+| `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
+| `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
+| The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |
 # Generations
 
 | Change | Why it is as strict |
@@ -671,6 +698,7 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | `RecoverTest.nodesThatOnlyTheOperatorCannotReachAreNotGivenUp` changes the cluster's own description, and not a copy | A copy is now refused outright. The subcommands are given the same wrong addresses, and the assertions are unchanged |
 | Four tests of `AbandonedChartTest`, on nodes that a recovery has left behind, are gone with the rules that they tested | No message of such a node reaches the node agent now. `NodeGenerationTest`, `PeerConnectionTest` and the checks `generation.*` show that, and `GenerationTest` has their scenes on real processes. The fifth asserts the kept timeline itself, since `wasForcedSince` is gone |
 | The peers that `AbsurdPeerTest` and `RemovedPeerTest` play show the cluster's generation | Without it they would be refused before the guards that are tested |
+| `ShardReconciliationTest.keysThatARolledBackShard…` waits for three old disks before it forces their shard, and not for an uncorroborated candidate | Disk marks now stop the shard before it has a candidate. It forces the replica that `recover` would, and its assertions are unchanged. `RestoreTest` still has uncorroborated shards |
 | `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord` names the witness | That is now part of the operator's word. `CopiedClusterTest` demands the refusal without it |
 # For the witness
 
@@ -694,3 +722,16 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
 | The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
 | `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |
+
+## Uncertain outcomes
+
+`RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` demands `-UNCERTAIN` of the listed id, where it demanded `UNKNOWN`. It is still one exact answer, and the old one invited a resend.
+# For the queue of tests
+
+| Change | Why it is as strict |
+|---|---|
+| `PlantedBugsTest`, the heavy case of `HostileClientsTest` and `TrafficReport` have the tag `long` | None ran by default. The first two were skipped by a property, and a skip now fails CI |
+| A cluster has three cores of its own, where it shared all with up to two others. Its JVM still counts 32 processors | No limit, workload or seed changed, and nodes have as many event loops. A job that other programs starve fails CI |
+| Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
+| Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
+| The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |

@@ -1,12 +1,6 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.drive.Library;
-import dev.piecewise.checker.drive.LibraryReplayer;
 import dev.piecewise.checker.module.ImmutableLists;
-import dev.piecewise.checker.search.Checker;
-import dev.piecewise.checker.search.Replayer;
-import dev.piecewise.checker.trace.StepMatching;
-import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.machine.Context;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,9 +30,13 @@ public final class Check implements Cloneable {
     CONTROL
   }
 
+  private static final StackWalker CALLERS =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
   private final String name;
+  private Class<? extends Suite> builder;
   private Piece subject;
-  private Library library;
+  private Drivable library;
   private Piece model;
   private Piece environment;
   private Faults faults = Faults.lossy();
@@ -59,6 +57,16 @@ public final class Check implements Cloneable {
 
   private Check(String name) {
     this.name = name;
+    builder =
+        CALLERS.walk(
+            frames ->
+                frames
+                    .filter(frame -> frame.getMethodName().equals("checks"))
+                    .map(StackWalker.StackFrame::getDeclaringClass)
+                    .filter(Suite.class::isAssignableFrom)
+                    .<Class<? extends Suite>>map(type -> type.asSubclass(Suite.class))
+                    .reduce((_, outer) -> outer)
+                    .orElse(null));
   }
 
   public static Check named(String name) {
@@ -71,7 +79,7 @@ public final class Check implements Cloneable {
   }
 
   /** Tests code whose state cannot be copied, in the place of a piece. */
-  public Check drives(Library foreign) {
+  public Check drives(Drivable foreign) {
     return of(Piece.real(foreign.name())).change(check -> check.library = foreign);
   }
 
@@ -236,7 +244,7 @@ public final class Check implements Cloneable {
   }
 
   public Result run(Options options) {
-    return Checker.run(this, options);
+    return CheckEngine.get().run(this, options);
   }
 
   /** Runs a trace of this check again, step for step. */
@@ -245,22 +253,26 @@ public final class Check implements Cloneable {
   }
 
   public Replay replay(Path trace, Options options) {
-    return replay(trace, options, StepMatching.EXACT);
+    return CheckEngine.get().replay(this, trace, options, false);
   }
 
   /** Runs a trace again, and overlooks the fields that records have gained or lost since. */
   public Replay replayStored(Path trace) {
-    return replay(trace, Options.standard(), StepMatching.SHARED_FIELDS);
-  }
-
-  private Replay replay(Path trace, Options options, StepMatching matching) {
-    return library == null
-        ? Replayer.replay(this, TraceFile.read(trace), options, matching)
-        : LibraryReplayer.replay(this, TraceFile.read(trace), options);
+    return CheckEngine.get().replay(this, trace, Options.standard(), true);
   }
 
   public String name() {
     return name;
+  }
+
+  /** The suite whose {@code checks} made this, even if it is run without that suite. */
+  public Optional<Class<? extends Suite>> builder() {
+    return Optional.ofNullable(builder);
+  }
+
+  /** For the checker's own use: what this declares, without who built it and who observes it. */
+  public Check declaration() {
+    return observedBy(HandlerListener.NOBODY).change(check -> check.builder = null);
   }
 
   public Kind kind() {
@@ -275,7 +287,7 @@ public final class Check implements Cloneable {
     return subject;
   }
 
-  public Optional<Library> library() {
+  public Optional<Drivable> library() {
     return Optional.ofNullable(library);
   }
 

@@ -16,7 +16,6 @@ import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** A check of a library, and what all its executions share. */
 final class LibraryCheck {
@@ -26,14 +25,11 @@ final class LibraryCheck {
 
   final OutOfMemoryTriage outOfMemoryTriage = new OutOfMemoryTriage(this);
 
-  /** Is told of each driver that is made. */
-  Consumer<Driver> onDriver = _ -> {};
-
   private volatile Execution hanging;
 
   LibraryCheck(Check check) {
     this.check = check;
-    library = check.library().orElseThrow();
+    library = (Library) check.library().orElseThrow();
     coverage = new Coverage(check);
     // What is declared and then ignored would make a pass say more than it means.
     Bounds bounds = check.search().bounds();
@@ -119,6 +115,18 @@ final class LibraryCheck {
       }
     }
     requireEnd(headlineOf(first), second);
+    requireNoneKept(first, second);
+  }
+
+  /**
+   * A clock or generator that only the first of two runs reads has been kept for all later ones.
+   */
+  static void requireNoneKept(Execution first, Execution again) {
+    for (String read : first.volatileReads) {
+      if (!again.volatileReads.contains(read)) {
+        throw unrepeatable(read + " only the first time, and so keeps what it has read.\n");
+      }
+    }
   }
 
   static void requireEnd(String headline, Execution again) {

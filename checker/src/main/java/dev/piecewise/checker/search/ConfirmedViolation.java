@@ -9,6 +9,7 @@ import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 record ConfirmedViolation(Violation violation, Path file) {
   /** However much time is left, the report waits no longer for a shorter trace. */
   private static final int MOST_SECONDS_WHEN_TIMED = 20;
+
+  /** Shortening may overrun by a handler's patience, and the second JVM comes after it. */
+  private static final int SECONDS_FOR_THE_REPLAY = 4;
 
   /** Throws {@link SearchInconclusive} if the run does not repeat. */
   static ConfirmedViolation of(CheckSession checkSession, Counterexample found) {
@@ -74,7 +78,7 @@ record ConfirmedViolation(Violation violation, Path file) {
         time == null
             ? Double.MAX_VALUE
             : Math.min(
-                time.toMillis() / 1e3,
+                time.toMillis() / 1e3 - SECONDS_FOR_THE_REPLAY,
                 checkSession.resourceLimits.elapsedSeconds() + MOST_SECONDS_WHEN_TIMED);
     var best = new AtomicReference<>(found);
     try (var workerPool = new WorkerPool(checkSession.options)) {
@@ -85,7 +89,7 @@ record ConfirmedViolation(Violation violation, Path file) {
     } catch (Counterexample hang) {
       return hang;
     } catch (SearchInconclusive _) {
-      if (fillsTheHeap(found)) {
+      if (found.violation.fillsTheHeap()) {
         throw new OutOfMemoryError();
       }
       return best.get();
@@ -96,7 +100,7 @@ record ConfirmedViolation(Violation violation, Path file) {
       CheckSession checkSession, Counterexample found, Consumer<Counterexample> onConfirmed) {
     // The audit comes first, since a handler that is not deterministic explains any other symptom.
     Counterexample confirmed = confirm(checkSession, found);
-    if (fillsTheHeap(found)) {
+    if (found.violation.fillsTheHeap()) {
       // Whichever handler runs when a search has filled the heap throws too, but not again.
       if (confirmed == null) {
         throw new OutOfMemoryError();
@@ -108,10 +112,6 @@ record ConfirmedViolation(Violation violation, Path file) {
     onConfirmed.accept(confirmed);
     return Objects.requireNonNullElse(
         confirm(checkSession, new Shrinker(checkSession, confirmed).shrink()), confirmed);
-  }
-
-  private static boolean fillsTheHeap(Counterexample found) {
-    return found.violation.promise().endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }
 
   /** Runs the steps under audit, and returns what goes wrong or null. */
@@ -132,7 +132,7 @@ record ConfirmedViolation(Violation violation, Path file) {
   static void judgeEnd(CheckSession checkSession, World world, String headline) {
     Check check = world.wiring().check;
     try {
-      namedBetweenSteps(check, headline).forEach(condition -> condition.holds(world));
+      namedBetweenSteps(check, headline).forEach(condition -> UserCallback.holds(condition, world));
     } catch (ViolationFound thrown) {
       throw new Counterexample(thrown.violation, world.history().steps());
     }

@@ -27,15 +27,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
+ * Makes one node's replicas match the topology, tells the node's machines where the shards are, and
  * passes its clients' requests to the directory.
  *
- * <p>Creating a replica is harmless, so any committed chart is reason enough, whoever passes it on.
- * Erasing is not. After a start the disk may be old, and a late chart from between then and now may
- * omit a replica that has since come back. So a host erases nothing until it is <em>sure</em>: it
- * has a chart that the directory has proven to be the latest since this start. Any later chart that
- * gives it the replica again waits for its {@code ready} before the group counts on it. A shard's
- * surplus replica also stays until the shard is heard to serve, since it may be the last.
+ * <p>Creating a replica is harmless, so any committed topology is reason enough, whoever passes it
+ * on. Erasing is not. After a start the disk may be old, and a late topology from between then and
+ * now may omit a replica that has since come back. So a host erases nothing until it is
+ * <em>sure</em>: it has a topology that the directory has proven to be the latest since this start.
+ * Any later topology that gives it the replica again waits for its {@code ready} before the group
+ * counts on it. A shard's surplus replica also stays until the shard is heard to serve, since it
+ * may be the last.
  *
  * <p>An old disk may also lack writes, or hold a replica of a group that has left this node. Were
  * its peers' disks old too, they would take each other for the group after a power cut. So a
@@ -54,7 +55,7 @@ public final class NodeAgent implements Machine<Object> {
   /**
    * What a host is told when its node starts.
    *
-   * @param seed whom to ask for a chart if it has none: the cluster as it was at some time
+   * @param seed whom to ask for a topology if it has none: the cluster as it was at some time
    * @param place names its folder and its address, which a copy of its disk does not keep
    * @param readers the node's coordinators
    * @param tables the groups of which the node has ever stored a table
@@ -70,7 +71,7 @@ public final class NodeAgent implements Machine<Object> {
   /**
    * For operators.
    *
-   * @param informed whether it has learned a chart no older than its start, and has acted on it
+   * @param informed whether it has learned a topology no older than its start, and has acted on it
    * @param sure whether the directory has served since its start
    * @param groups those that it has a replica of and should
    * @param start the name of this start, for {@link DirectoryProtocol.Resume}
@@ -106,7 +107,9 @@ public final class NodeAgent implements Machine<Object> {
   private boolean sure;
   private long start;
 
-  /** Whether it has stored the chart of another history, and only waits for its node to restart. */
+  /**
+   * Whether it has stored the topology of another history, and only waits for its node to restart.
+   */
   private boolean replaced;
 
   private DiskMarks diskMarks;
@@ -417,7 +420,7 @@ public final class NodeAgent implements Machine<Object> {
     publish(context);
   }
 
-  /** Its node's machines may hold routes of the old chart, so the watchers restart the node. */
+  /** Its node's machines may hold routes of the old topology, so the watchers restart the node. */
   private void replace(DirectoryProtocol.TopologyUpdate whole, Context context) {
     context.mark("chart of an abandoned history replaced");
     replaced = true;
@@ -438,7 +441,9 @@ public final class NodeAgent implements Machine<Object> {
     localReplicas.route(map, context);
   }
 
-  /** Acts only on a durable chart, so that a replica which has run is restarted after a crash. */
+  /**
+   * Acts only on a durable topology, so that a replica which has run is restarted after a crash.
+   */
   private void settle(Context context) {
     if (durable != topology.epoch() || topology.equals(Topology.NONE)) {
       return;
@@ -451,7 +456,9 @@ public final class NodeAgent implements Machine<Object> {
       passedAt = topology.epoch();
     }
     if (hasPassed()) {
-      localReplicas.list(topology, context);
+      localReplicas.list(topology, _ -> true, context);
+    } else if (restartCheck.mayElectOnlyTheDirectory()) {
+      localReplicas.list(topology, group -> group == ReplicaGroup.DIRECTORY, context);
     }
     if (sure) {
       localReplicas.evict(topology, context);
@@ -470,8 +477,7 @@ public final class NodeAgent implements Machine<Object> {
         tell(new DirectoryProtocol.StrayTables(strays), context);
       }
     }
-    Optional<Long> unsure =
-        sure && restartCheck.isLogged() ? Optional.empty() : Optional.of(context.incarnation());
+    Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
@@ -482,7 +488,8 @@ public final class NodeAgent implements Machine<Object> {
             ready,
             unsure,
             kept,
-            restartCheck.markToReport()),
+            restartCheck.markToReport(),
+            restartCheck.isLogged() ? Optional.empty() : Optional.of(start)),
         context);
   }
 

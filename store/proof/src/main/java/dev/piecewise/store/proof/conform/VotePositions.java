@@ -60,7 +60,7 @@ final class VotePositions {
   /** A refusal may be told from a seal, before it has a row. */
   private static boolean isVote(Object row) {
     return row instanceof ShardRow.AbridgedVote
-        || (row instanceof ShardRow.VoteRecord(Vote vote, _) && !(vote instanceof Vote.Refused));
+        || (row instanceof ShardRow.VoteRecord(Vote vote, _, _) && !(vote instanceof Vote.Refused));
   }
 
   private void require(AttemptId attempt, LogDependency position, RecordedStep sent) {
