@@ -1,6 +1,6 @@
 # B126: reads across many shards stall a node long after their clients have gone
 
-This bug was fixed in three steps, of which [the last](#the-crowd-that-had-gone) ended the long stall after reads. That after writes is open. An independent review found it. It shows at faa236d too.
+This bug was fixed in three steps, of which [the last](#the-crowd-that-had-gone) ended the long stall after reads. [A fourth](#writes-too) ended that after writes. An independent review found it. It shows at faa236d too.
 
 **How it shows.** For 15 s, 400 clients pipeline `MGET`s of 96 values of 16,000 bytes, one on each shard of a single node, and then leave. The node did not answer a `SET` of another key in the next 33 s.
 Under a like load it served a read again after about 80 s. We saw no wrong answer and no crash, but `docs/wire.md` allows only a delay of a few seconds. With values of one byte and 200 clients there was no delay.
@@ -90,7 +90,13 @@ So it got rid of about 50 connections a second, and a new `SET` waited behind th
 A hundred clients that each pipelined a hundred reads of a hundred keys, and read the replies, had all 15,000 served on two cores.
 
 **Not covered.** Others are still delayed while such a crowd is there, and for up to about 11 s afterwards. An independent test found no deadlock or wrong reply among living clients, but that a crowd of wide `MSET`s still stalls a node for 17 to 33 s after it has gone.
-The same two rules could be tried for writes. `known-issues/run B126` runs [wide-writes-stall-a-node.py](../testing/known-issues/scripts/wide-writes-stall-a-node.py), which is expected to fail.
+That was fixed later.
 
 **Tests.** `WideReadsTest.aCrowdsWideReadsAreRefusedOnceTheyHaveHadNoTurnForFourSeconds` fails without the first part, and the other three tests there guard what must still wait.
 `ClientSocketTest.onACrowdedNodeWhatFollowsAWideReadIsParsedOnlyOnceThatIsAnswered` fails without the second.
+
+## Writes too
+
+[The time limit for every request](request-deadlines.md) replaced the rule for wide reads, and a crowded node now stops parsing behind a wide write as well.
+With 400 clients that pipeline `MSET`s of 256 keys and leave, a `SET` of another key failed for 8 s afterwards before these changes, and not once after them. That is one run of each, and the script has missed the stall before.
+`DeadlinesTest` and `ClientSocketTest` cover both rules for writes.
