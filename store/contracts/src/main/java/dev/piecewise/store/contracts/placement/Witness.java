@@ -46,7 +46,7 @@ public final class Witness {
   /**
    * Adds a record, durably. Answered by {@link Written} or {@link Superseded}. Once it is durable,
    * the store may delete the earlier records, and each start whose serial is below that of the
-   * record's mark for the same node, or which is that mark's own start.
+   * record's mark for the same node, or which is that mark's own start, or whose node is removed.
    */
   public record Write(String location, WitnessRecord record, Ref<Reply> client)
       implements Request {}

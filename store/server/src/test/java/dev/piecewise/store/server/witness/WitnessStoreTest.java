@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.witness;
 
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Ref;
@@ -72,6 +73,16 @@ class WitnessStoreTest {
     assertThat(write(record)).isEqualTo(new Witness.Written(HERE, record, List.of(rival, other)));
     assertThat(read(HERE))
         .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(rival)));
+  }
+
+  @Test
+  void theStartsOfARemovedNodeArePruned() {
+    var addresses = new ClusterMember.Addresses("a:1", "a:2");
+    var removed = new ClusterMember(0, 1, addresses, ClusterMember.Role.REMOVED);
+    var record = new WitnessRecord(1, new Topology(1, List.of(removed), List.of()), List.of());
+    recordStart(new DiskMark(0, 1, 1, 0));
+
+    assertThat(write(record)).isEqualTo(new Witness.Written(HERE, record, List.of()));
   }
 
   @Test
