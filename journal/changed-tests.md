@@ -631,6 +631,59 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `TINY` has two more settings | They let the connection's checks merge across slots |
 | The patches `batch-in-doubt-runs-again` and `batch-is-always-run-singly` | The same mistakes, in the new `PipelineBatch` |
 
+# Nondeterminism is caught as it runs: B28
+
+| Change | Why it is as strict |
+|---|---|
+| `OtherJvmTest` and `SuiteOrderTest` expect a `nondeterminism` violation where they expected a `CompositionError`, unless the suite's own code is at fault | The same code is refused, and the same method is named. `OtherJvmTest` now also demands a trace that replays |
+| They and `MisbehavingHandlerTest` expect other words: the draw and not the generator's constructor, the kind of set and not its field, what reflection reached and not `Method.invoke` | Only the words changed. To make a generator, and to use reflection, are now allowed |
+| `norMayAMonitorDraw` expects `inconclusive`, twice, where it expected a violation | The monitor draws only once in a JVM, so no trace could replay. It still may not pass, now also once the number has been drawn |
+| `Finds` calls the handle that it looks up | A handle that is never called cannot change a verdict |
+| `SortsByText` moved among the machines that pass, and `SortsByPartOfTheText` took its place | Its two texts differ, so it does the same in every JVM. The new one has a tie |
+| `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
+| The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
+| `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
+# Answering within 2 s: B194, B198, K5
+
+The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
+
+| Change | Why it is as strict |
+|---|---|
+| `CoordinatorTest` waits 1.5 s and 0.5 s where it waited 4 s and 1 s, and 1.5 s in all for a shard to be down | The same assertions, at the new limits |
+| Its tests of stale transactions give the deadline in the request, and see a plain `Prepare`. `aClaimNamesTheGenerationThatItsOwnShardLastToldOf` is gone | The same assertions. The coordinator no longer dates a claim, since no id without a deadline is forgotten |
+| `Rig` and `Crowd` send requests with a deadline | As a connection does. `OverloadTest` is unchanged, and so demands no refusal under the shorter limit |
+| `coordinator.refines.stale-resend` has the deadline in its requests | The same commands, clocks, bounds and marks. The audit now has the deadline too |
+| `WideReadsTest` became part of `DeadlinesTest` | Two of its tests demanded that a crowd's narrow reads and wide writes wait for 30 s, which is now forbidden. All three kinds must be answered in 2 s, and none refused in 1.3 s. Long pipelines must still be served whole, now for all three kinds. The shard is three times as fast, as the limit is a third |
+| `InputAgeTest` asks whether input is from before a pause, and not whether a `TXN` is stale | Each case remains. Input that waited unread for a minute with no pause is now only dated, since its id cannot be forgotten. Four cases are new, one of them on a real socket |
+| `ClientSocketTest` reads the age from the calls, and holds back what follows a wide `MSET` too | The same for the age. The other is the new rule (B126) |
+| `LostCoordinatorTest` resends a write of its first round that has run out of time | It still fails on a refusal or doubt within 1.4 s, or after 5 s, which was the old limit. The fault, the load and all later demands are the same |
+# Log positions in every check
+
+[The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) has the reasons.
+
+| Change | Why it is as strict |
+|---|---|
+| Every check of a replica, table or participant runs the machine from a node's blueprint | No bound, workload or goal changed. They now also run log positions and recovery point checks |
+| The checks of one log run it as a shard's, where it had no id | The directory's log, which is what they ran, has `replication.safety.directory.*` with the same bounds as `deep` and `overtaken-leader`, and runs in every check of the whole cluster |
+| `two-conflicting`, `abandoned-attempt`, `split.straddling` and `split.crashing` have an instant fetcher | They had no fetcher. `split.crashing` still runs, but no longer counts among the plan's refinements, since the model then stands for other pieces |
+| `CitedPlacesTest` is the check `store.log-positions` | The same search, monitor and invariants. It also demands a position in a `ChunkAck` |
+| The schedules `suspect-votes` and `suspect-acknowledges` play on the directory's log | That is the log that they played on. A shard's leader has a second defence |
+| `fellow-is-told-before-the-log` ends in "a vote never changes" | That is the promise which its patch names. The early answer is now held, so the monitor sees the second vote first |
+| `old-disk-counts-at-once` also makes the first election a recovery point | Without one a replica throws as it leads, as a node's did |
+| The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
+| `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
+| `placement.splitter` answers each request | The splitter's handler for that had never run |
+# Generations
+
+| Change | Why it is as strict |
+|---|---|
+| `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` has four cases for two | In two, the old disks must now wait, and `recover` is run. In the others the witness goes back too, and they start unattended as before. All keep the old assertions |
+| Four more tests of `RestoreTest` put the witness back with the disks | They test what stops old disks when marks show nothing. Their assertions are unchanged |
+| `RestoreTest.aCopyIsNotTakenToRunWhileItsOriginalDoes` is now in `CopiedClusterTest` | It demands the same refusal of twelve more subcommands |
+| `RecoverTest.nodesThatOnlyTheOperatorCannotReachAreNotGivenUp` changes the cluster's own description, and not a copy | A copy is now refused outright. The subcommands are given the same wrong addresses, and the assertions are unchanged |
+| Four tests of `AbandonedChartTest`, on nodes that a recovery has left behind, are gone with the rules that they tested | No message of such a node reaches the node agent now. `NodeGenerationTest`, `PeerConnectionTest` and the checks `generation.*` show that, and `GenerationTest` has their scenes on real processes. The fifth asserts the kept timeline itself, since `wasForcedSince` is gone |
+| The peers that `AbsurdPeerTest` and `RemovedPeerTest` play show the cluster's generation | Without it they would be refused before the guards that are tested |
+| `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord` names the witness | That is now part of the operator's word. `CopiedClusterTest` demands the refusal without it |
 # For the witness
 
 | Change | Why it is as strict |
@@ -653,3 +706,16 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `RunFolderTest` demands a failure for a forgotten undated id, where it took `inconclusive` | Stricter |
 | The ledger takes `-EXPIRED` for no answer, once the deadline has passed by its own clock | Its ids had no deadline. The journal entry and the balances are still audited |
 | `known-issues` loses B7 | `OldFoldersTest.undatedIdsAreKeptForEverAndDatedOnesExpire` has its scene |
+
+## Uncertain outcomes
+
+`RecoverTest.aTransactionThatAwaitsTheVoteOfALostShardIsListedAndUnlocked` demands `-UNCERTAIN` of the listed id, where it demanded `UNKNOWN`. It is still one exact answer, and the old one invited a resend.
+# For the queue of tests
+
+| Change | Why it is as strict |
+|---|---|
+| `PlantedBugsTest`, the heavy case of `HostileClientsTest` and `TrafficReport` have the tag `long` | None ran by default. The first two were skipped by a property, and a skip now fails CI |
+| A cluster has three cores of its own, where it shared all with up to two others. Its JVM still counts 32 processors | No limit, workload or seed changed, and nodes have as many event loops. A job that other programs starve fails CI |
+| Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
+| Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
+| The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |

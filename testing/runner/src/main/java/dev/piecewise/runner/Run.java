@@ -39,7 +39,8 @@ final class Run {
     var scheduler = new Scheduler(machine, jobs);
     Set<String> splitMethods = splitMethods(jobs);
     for (long poll = 0; !scheduler.isDone(); poll++) {
-      for (Slot slot : scheduler.startSome(Machine.freeMebibytes())) {
+      long held = running.stream().mapToLong(RunningJob::mebibytes).sum();
+      for (Slot slot : scheduler.startSome(Machine.mebibytesWith(held))) {
         started++;
         Path log = folders.log(started, slot.job());
         var places = new RunningJob.Places(root, log, folders.scratch().resolve("" + started));
@@ -62,7 +63,8 @@ final class Run {
 
   private void note(RunningJob job, List<Outcome> outcomes) {
     report.add(outcomes, job.places().log());
-    if (outcomes.stream().anyMatch(outcome -> outcome.verdict() == Verdict.FAILED)) {
+    if (outcomes.stream()
+        .anyMatch(outcome -> Set.of(Verdict.FAILED, Verdict.STARVED).contains(outcome.verdict()))) {
       failed.add(job);
     }
   }

@@ -27,6 +27,9 @@ final class OpenRequest {
 
   final Deadline deadline;
 
+  /** For the {@link DeadlineTracker}, which keeps it until all earlier ones have ended too. */
+  boolean ended;
+
   /** The queues whose limits it counts against. Null before it is admitted, and once released. */
   List<AdmissionQueue> permits;
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -9,6 +10,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -27,6 +29,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
@@ -69,6 +72,7 @@ public final class Participant implements Machine<Object> {
   private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
+  private final String fetcher;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
@@ -79,6 +83,9 @@ public final class Participant implements Machine<Object> {
   /** Only what others have said. A reign adds the shard's own splits, which it may yet lose. */
   private ShardMap map;
 
+  /** Those that an operator has listed, until this replica as the leader has recorded that. */
+  private final Set<Bytes> uncertainIds = new TreeSet<>();
+
   private int leader = Shard.NO_LEADER;
 
   /** Null while following. */
@@ -86,10 +93,30 @@ public final class Participant implements Machine<Object> {
 
   /** Takes the map with which the cluster was founded, never a later one. */
   public Participant(ShardMap founding, int shard, ParticipantSettings participantSettings) {
+    this(founding, shard, participantSettings, RecoveryPointFetcher.NAME);
+  }
+
+  private Participant(
+      ShardMap founding, int shard, ParticipantSettings participantSettings, String fetcher) {
+    this.fetcher = fetcher;
     map = founding;
     foundedWith = founding.slotsOf(shard).stream().findFirst();
     this.shard = shard;
     this.participantSettings = participantSettings;
+  }
+
+  /**
+   * The participant of whichever shard it is named for.
+   *
+   * @param fetcher the name of the {@link RecoveryPointFetcher} on each of the shard's nodes
+   */
+  public static Blueprint blueprint(
+      ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
+    return new Blueprint(
+        INTERFACES,
+        self ->
+            new Participant(
+                founding, ReplicaGroup.idOf(self.name()), participantSettings, fetcher));
   }
 
   /** The rows of a table whose shard starts out with these keys. An empty table has none. */
@@ -154,12 +181,15 @@ public final class Participant implements Machine<Object> {
       return;
     }
     if (message instanceof RecoveryPointCheck.Invalidate(var ends, int node, long round)) {
-      List<Integer> against = shardLeader == null ? List.of() : shardLeader.doubt(ends);
+      List<Integer> against = shardLeader == null ? List.of() : shardLeader.invalidate(ends);
       context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
     if (learnsFrom(message, context)) {
       return;
+    }
+    if (message instanceof Reconciliation.MarkUncertain(var ids)) {
+      uncertainIds.addAll(ids);
     }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
@@ -187,11 +217,12 @@ public final class Participant implements Machine<Object> {
 
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
-      case Table.BecameLeader(long number) -> {
+      case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
         shardLeader =
             new ShardLeader(
-                new LeaderState(shard, foundedWith, map, number, participantSettings),
+                new LeaderState(shard, foundedWith, map, leadership, fetcher, participantSettings),
+                uncertainIds,
                 participantSettings);
         shardLeader.begin(context);
       }
@@ -202,7 +233,7 @@ public final class Participant implements Machine<Object> {
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
-      case Table.LeadershipStart leadershipStart -> shardLeader.begins(leadershipStart);
+
       case Table.Torn _ -> shardLeader.onTorn();
       case Table.Written written -> shardLeader.written(written.number(), context);
       case Table.LeadershipConfirmed leadershipConfirmed ->

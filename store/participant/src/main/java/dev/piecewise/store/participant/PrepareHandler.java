@@ -26,6 +26,7 @@ final class PrepareHandler {
   private final PartialVoteCollector partialVoteCollector;
   private final ShardAdmission shardAdmission;
   private final LargeValueLoader largeValueLoader;
+  private final UncertainOutcomes uncertainOutcomes;
   private final int loggedResultBytes;
   private final int patrolsBeforeRefusing;
   private final SortedMap<AttemptId, PendingRequest> waiting = new TreeMap<>();
@@ -38,6 +39,7 @@ final class PrepareHandler {
       PreparedTransactions preparedTransactions,
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
+      UncertainOutcomes uncertainOutcomes,
       ParticipantSettings participantSettings) {
     rowCache = leaderState.rowCache;
     writePipeline = leaderState.writePipeline;
@@ -47,6 +49,7 @@ final class PrepareHandler {
     deferredVoteReplies = leaderState.deferredVoteReplies;
     shardAdmission = leaderState.shardAdmission;
     largeValueLoader = leaderState.largeValueLoader;
+    this.uncertainOutcomes = uncertainOutcomes;
     this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
@@ -214,7 +217,8 @@ final class PrepareHandler {
   }
 
   private void vote(PendingRequest pendingRequest, Context context) {
-    if (!largeValueLoader.allowVoteOn(pendingRequest)) {
+    if (uncertainOutcomes.holdsBack(pendingRequest.subtransaction)
+        || !largeValueLoader.allowVoteOn(pendingRequest)) {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
       return;
     }
@@ -234,9 +238,13 @@ final class PrepareHandler {
     if (abridges) {
       context.mark("abridged a vote");
       pendingRequest.unabridged = vote;
-      log(pendingRequest.attemptId, new ShardRow.AbridgedVote(pendingRequest.slots));
+      log(
+          pendingRequest.attemptId,
+          new ShardRow.AbridgedVote(pendingRequest.slots, pendingRequest.idElsewhere));
     } else if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
-      log(pendingRequest.attemptId, new ShardRow.VoteRecord(vote, pendingRequest.slots));
+      log(
+          pendingRequest.attemptId,
+          new ShardRow.VoteRecord(vote, pendingRequest.slots, pendingRequest.idElsewhere));
     } else {
       cast(pendingRequest.attemptId, vote);
     }
@@ -262,7 +270,10 @@ final class PrepareHandler {
     if (rowCache.hasLargeRows()) {
       writePipeline.sendOnceConfirmed(read.client, voted(read, vote));
     } else {
-      writePipeline.answerRead(read.client, voted(read, vote));
+      writePipeline.answerRead(
+          read.client,
+          new Shard.Voted(
+              read.attemptId, read.subtransaction.slot(), vote, writePipeline.committedPosition()));
     }
     shardAdmission.finish(read);
   }
@@ -316,7 +327,8 @@ final class PrepareHandler {
     if (asker.face().equals(PeerShard.SHARD)) {
       PeerShard.Message answer =
           vote.isPresent()
-              ? new PeerShard.VoteReport(attemptId, slot, PeerShard.VoteKind.of(vote.get()))
+              ? new PeerShard.VoteReport(
+                  attemptId, slot, PeerShard.VoteKind.of(vote.get()), writePipeline.position())
               : new PeerShard.Forgotten(attemptId, slot);
       writePipeline.sendOnceDurable(asker.as(PeerShard.SHARD), answer);
       return;
@@ -330,7 +342,8 @@ final class PrepareHandler {
       vote = preparedTransactions.unabridged(attemptId);
     }
     if (vote.isPresent()) {
-      writePipeline.sendOnceDurable(client, new Shard.Voted(attemptId, slot, vote.get()));
+      writePipeline.sendOnceDurable(
+          client, new Shard.Voted(attemptId, slot, vote.get(), writePipeline.position()));
     } else {
       context.mark("asked about a forgotten attempt");
       writePipeline.sendOnceDurable(client, new Shard.Forgotten(attemptId, slot));
@@ -346,7 +359,12 @@ final class PrepareHandler {
     return pendingRequest;
   }
 
-  private static Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
-    return new Shard.Voted(pendingRequest.attemptId, pendingRequest.subtransaction.slot(), vote);
+  /** For a message that waits for the changes so far, which include the vote if it is logged. */
+  private Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
+    return new Shard.Voted(
+        pendingRequest.attemptId,
+        pendingRequest.subtransaction.slot(),
+        vote,
+        writePipeline.position());
   }
 }

@@ -194,7 +194,7 @@ public final class Connection implements Machine<Object> {
    * Only TXN calls are not patient, and can have their client shed. Stock clients resend nothing.
    */
   private void ask(long tag, Command command, boolean patient, Context context) {
-    long deadline = deadlines.behind(tag == JOB_TAG ? 0 : concurrent.placeOf(tag));
+    long deadline = tag == JOB_TAG ? deadlines.ofJob() : deadlines.behind(concurrent.placeOf(tag));
     context.send(
         coordinator,
         new Store.Request(context.self(Store.CLIENT), tag, command, patient, deadline));
