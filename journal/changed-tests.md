@@ -692,6 +692,7 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | `BootstrapTest` prepares all folders before it starts any, and erases the witness before it founds again | The documents always demanded the first. Without the second, `--found` is now refused, which a test asserts |
 | Its foreign folder must show a witness of another cluster, where `status` had to name two silent nodes | It must still answer nothing for 8 s, and exit with 2 once the others run. The reason for the wait has changed |
 | Its second founding is refused by `--found` with all nodes down, where the first start refused it only if others dialled | Stricter: the old test accepted that founding, which was B200. The members must still outlive a rival, and now also serve their data |
+| `FormerReplicasTest` shares two helpers with the new tests, and also demands that `status` names the old disks | The helpers are unchanged |
 | `OldDeathsTest` has six nodes where it had eight, restarts all of them, and no longer counts absences | Stricter: it is the case that stayed open as B73. Absences are gone |
 | Two tests of `ClusterSnapshotTest`, on awaited nodes and rival histories, are replaced by four on old disks, waiting nodes and `resume`. `DiagnosisTest` passes no number of silent nodes to bear | They tested the reports of `TopologySync`, which is gone |
 ## Dated ids

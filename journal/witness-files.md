@@ -46,3 +46,10 @@ would see if they were dead, and dead nodes that hold nothing must not stop a re
 ## `resume`
 
 It refuses while a node may yet hear from the witness. Without that rule, a script that ran `resume` after every start would win the race against the witness, which is asked only after 2 s, and old disks would serve.
+
+## On real processes
+
+Before the rule for old disks, the tests of B19, B23, B26, B135 and K2 each read the old value, `up` served K3's old disks, and B73's cluster did not heal in 60 s.
+
+**A wrong guess.** B26's test first expected the removed founders to show as old disks. They stopped as removed nodes instead, because the directory had dropped their marks. But a node that was removed in the cluster's last second still
+had its mark in the record, so it was found old and stayed up, serving nothing. A record that removes a node now has no marks for it, and the witness prunes its starts.

@@ -218,6 +218,10 @@ final class RestartCheck {
   /** The directory's mark has replaced every start that is not above it. */
   private static List<DiskMark> marksIn(Witness.Contents contents, int node) {
     var marks = new ArrayList<DiskMark>();
+    if (contents.latest().filter(record -> record.topology().isRemoved(node)).isPresent()) {
+      // The directory is about to drop its mark. Until then too, it must learn that it is to stop.
+      return marks;
+    }
     contents.latest().stream()
         .flatMap(record -> record.marks().stream())
         .filter(mark -> mark.node() == node)

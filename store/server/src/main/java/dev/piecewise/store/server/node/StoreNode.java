@@ -378,6 +378,7 @@ public final class StoreNode implements AutoCloseable {
                 ReplicaLifecycle.LANDLORD,
                 Witness.STORE,
                 Witness.CLIENT,
+                Witness.WRITER,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
         .eventLoops(nodeWiring.eventLoops())
