@@ -673,6 +673,21 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
 | `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
 | `placement.splitter` answers each request | The splitter's handler for that had never run |
+# Disk marks
+
+| Change | Why it is as strict |
+|---|---|
+| `placement.topology-sync` is replaced by five checks `placement.old-disks*` | It let a restart overlook one node with a later topology. They allow none that the directory has told, on any node's old disks |
+| Every check of placement has the witness's model, and a founding with a witness | Nodes are configured so. Bounds, goals and budgets are unchanged |
+| `AbsentNodeTrackerTest` and `RecoveryAdminTest` are deleted | No node is marked absent, and a restart waits for no other node. `RestartCheckTest` and `placement.old-disks.without-the-directory` show that with all others silent |
+| `DrivenDirectory` reports marks and answers as a witness; two tests' settings and `RemovedPeerTest`'s query follow the new fields | No assertion changed |
+| The traces of `store/placement`, and five of `store/proof`, were searched anew | A start takes other steps now. Each breaks the promise that it broke before, but for `reply-to-an-earlier-start`, which is the same mistake in the directory's answer |
+| `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
+| `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
+| The known issues B19, B23, B26, B73 and B135 are deleted, with what only they used of `lib/` | The scripts of B19, B26 and B73 pass. B23's finds that the shard refuses, and B135's can no longer make a node absent. `GrownClusterTest`, `OldDisksTest` and `OldDeathsTest` have the scenes |
+| `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
+| `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
+| The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |
 # Generations
 
 | Change | Why it is as strict |
@@ -683,6 +698,7 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | `RecoverTest.nodesThatOnlyTheOperatorCannotReachAreNotGivenUp` changes the cluster's own description, and not a copy | A copy is now refused outright. The subcommands are given the same wrong addresses, and the assertions are unchanged |
 | Four tests of `AbandonedChartTest`, on nodes that a recovery has left behind, are gone with the rules that they tested | No message of such a node reaches the node agent now. `NodeGenerationTest`, `PeerConnectionTest` and the checks `generation.*` show that, and `GenerationTest` has their scenes on real processes. The fifth asserts the kept timeline itself, since `wasForcedSince` is gone |
 | The peers that `AbsurdPeerTest` and `RemovedPeerTest` play show the cluster's generation | Without it they would be refused before the guards that are tested |
+| `ShardReconciliationTest.keysThatARolledBackShard…` waits for three old disks before it forces their shard, and not for an uncorroborated candidate | Disk marks now stop the shard before it has a candidate. It forces the replica that `recover` would, and its assertions are unchanged. `RestoreTest` still has uncorroborated shards |
 | `MovedPeerTest.allNodesTakeNewAddressesOnAnOperatorsWord` names the witness | That is now part of the operator's word. `CopiedClusterTest` demands the refusal without it |
 # For the witness
 

@@ -34,7 +34,7 @@ final class DrivenDirectory {
 
   final Set<Integer> dead = new HashSet<>();
 
-  /** Nodes that still report, but hear of no later chart than the one with this epoch. */
+  /** Nodes that still report, but hear of no later topology than the one with this epoch. */
   final Map<Integer, Long> stuckAt = new HashMap<>();
 
   /** Nodes that only the directory reaches. */
@@ -124,7 +124,8 @@ final class DrivenDirectory {
                   epoch,
                   Optional.empty(),
                   List.of(),
-                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now))),
+                  Optional.of(new DiskMark(clusterMember.id(), 1, 1, now)),
+                  Optional.empty()),
               context);
         }
       }
