@@ -97,7 +97,10 @@ public final class WitnessStore implements Machine<Witness.Request> {
     }
   }
 
-  /** Deletes the starts that a durable record has replaced or whose node it removes, and returns the others. */
+  /**
+   * Deletes the starts that a durable record has replaced or whose node it removes, and returns the
+   * others.
+   */
   private static List<DiskMark> prune(WitnessStarts starts, WitnessRecord record)
       throws IOException {
     Map<Integer, DiskMark> logged =
@@ -105,7 +108,8 @@ public final class WitnessStore implements Machine<Witness.Request> {
     var kept = new ArrayList<DiskMark>();
     for (DiskMark start : starts.list()) {
       DiskMark mark = logged.get(start.node());
-      boolean isReplaced = mark != null && (start.serial() < mark.serial() || start.start() == mark.start());
+      boolean isReplaced =
+          mark != null && (start.serial() < mark.serial() || start.start() == mark.start());
       if (isReplaced || record.topology().isRemoved(start.node())) {
         starts.delete(start);
       } else {

@@ -1,10 +1,10 @@
 package dev.piecewise.store.server.witness;
 
-import dev.piecewise.store.contracts.placement.ClusterMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
