@@ -47,6 +47,9 @@ public final class NodeGeneration implements Admission {
   /** Null until the node's machines are about to start. */
   private volatile Listener listener;
 
+  /** Why a change could not be stored, or null. */
+  private UncheckedIOException unstored;
+
   /**
    * Reads the node's folder, which need not exist yet.
    *
@@ -98,9 +101,11 @@ public final class NodeGeneration implements Admission {
   }
 
   /** From now on, the node's machines may act on its state. */
-  public void listen(Listener node) {
+  public synchronized void listen(Listener node) {
     listener = node;
-    if (state.isSuperseded()) {
+    if (unstored != null) {
+      node.failed(unstored);
+    } else if (state.isSuperseded()) {
       log.warn(supersession());
     }
   }
@@ -195,10 +200,10 @@ public final class NodeGeneration implements Admission {
     } catch (IOException failure) {
       // It has learned something that it cannot store, so it must not go on as it was.
       close();
-      if (listener == null) {
-        throw new UncheckedIOException(failure);
+      unstored = new UncheckedIOException(failure);
+      if (listener != null) {
+        listener.failed(unstored);
       }
-      listener.failed(new UncheckedIOException(failure));
       return;
     }
     state = after;

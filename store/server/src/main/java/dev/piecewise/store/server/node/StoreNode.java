@@ -28,7 +28,6 @@ import dev.piecewise.store.server.witness.WitnessLocation;
 import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -261,11 +260,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, OperatorToken token) {
-    try {
-      generations.start(node, config.founding().id(), onFailure);
-    } catch (UncheckedIOException failure) {
-      throw cannotUse(folder, failure.getCause());
-    }
+    generations.start(node, config.founding().id(), onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);

@@ -93,6 +93,17 @@ class NodeGenerationTest implements NodeGeneration.Listener {
   }
 
   @Test
+  void aNodeThatCannotStoreWhatTheWitnessSaysAtItsStartFails() throws IOException {
+    var node = new NodeGeneration(dir.resolve("missing"), true, 3, LIVE);
+
+    node.learn(SECOND);
+    node.listen(this);
+
+    assertThat(events).containsExactly("failed");
+    assertThat(node.isStopping()).isTrue();
+  }
+
+  @Test
   void anyOneDamagedByteLeavesTheGenerationReadable() throws IOException {
     GenerationState state = recovered(start(1, LIVE)).state();
     byte[] stored = Files.readAllBytes(dir.resolve("1/generation"));
@@ -149,6 +160,6 @@ class NodeGenerationTest implements NodeGeneration.Listener {
 
   @Override
   public void failed(UncheckedIOException failure) {
-    throw failure;
+    events.add("failed");
   }
 }
