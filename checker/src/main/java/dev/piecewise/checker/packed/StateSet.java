@@ -32,6 +32,9 @@ public final class StateSet {
   /** A table smaller than this grows twice as fast: moving its entries costs more than its room. */
   private static final int SMALL_TABLE = 1 << 20;
 
+  /** The table while a larger one is being made. It is always full. */
+  private static final long[] GIVEN_UP = new long[1];
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -102,7 +105,10 @@ public final class StateSet {
   void grow() {
     long stamp = lock.writeLock();
     try {
-      if (isFull()) {
+      if (table == GIVEN_UP) {
+        // Another thread failed to grow it. No table of a size that follows from this would do.
+        throw new SearchInconclusive(ResourceLimits.OUT_OF_MEMORY);
+      } else if (isFull()) {
         long length = (long) (table.length * (table.length < SMALL_TABLE ? 2 * GROWTH : GROWTH));
         requireRoom(
             length < Integer.MAX_VALUE
@@ -116,7 +122,7 @@ public final class StateSet {
   }
 
   private void rehash(int length) {
-    table = new long[1]; // The blocks have everything, so the old table can go first.
+    table = GIVEN_UP; // The blocks have everything, so the old table can go first.
     long[] larger = new long[length];
     var nextBlock = new AtomicInteger();
     workerPool.together(
