@@ -67,6 +67,21 @@ if the witness goes back with the disks, as it does in a snapshot of a local clu
 A folder of the history that was given up has the higher epoch there, and nothing else keeps it from spreading. That was B16's first form, in which live replicas erased themselves.
 Two cases of `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` play it.
 
+One of them failed at first, in a restart of all nodes. The node with Tuesday's folder waited because the witness had an older topology than its own, and the directory, which alone could replace that, waited for the node.
+Before disk marks, two nodes could outvote it by their clocks. Now a node whose disk is old, and whose topology the record has not come from, takes part in the directory's election as a lost log, and in no other.
+
 ## B199
 
 `recover` now declares a loss, which is what makes later children draw their ids, only if there is a lost node, a group without a quorum, an earlier recovery, or a split that the topology lacks.
+
+## What was run
+
+| Script of d98a959a | Now |
+|---|---|
+| Given-up nodes are written to as they wake, cut off from the survivors (B189) | The write is refused |
+| Their ids have gone to new nodes (B189) | They exit |
+| A late node after snapshots (B16) | Its set-up stops, since the restored nodes refuse the write that used to be lost. `GenerationTest` plays the scene on, through `recover` |
+| A trial restore beside the live cluster (U9) | The cluster heals, and the copy reads none of its later writes |
+| `recover` on a healthy cluster (B199) | The next child is shard 2 |
+
+Each ran once. With the reading of the witness, the refusal of a copy, the check of a local folder and B199's condition taken out together, the four tests of those failed, each in its own place.
