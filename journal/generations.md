@@ -48,7 +48,7 @@ A copy has the original's name, secret, generation and witness. It differs only 
 | The copy dials no node that its description lacks | It fails if the description lists a live node |
 | **A hello carries a sample of the sender's description until its topology has it at its own address.** It is refused if most of those nodes are at addresses that the receiver has never heard of | Chosen. Subcommands apply the same rule to the nodes that answer them |
 
-The cost: to move most nodes at once, those that stay need the new description too. And a recovery with every node at a new address needs `--witness`, since nothing else tells a restore from a drill while the original is down.
+The cost: to move most nodes at once, those that stay need the new description too. And a recovery with most nodes at new addresses needs `--witness`, since nothing else tells a restore from a drill while the original is down.
 A copy of a single node at a new address cannot be told from a node that has moved, and is treated as before.
 
 ## The 3 s
@@ -73,6 +73,17 @@ Before disk marks, two nodes could outvote it by their clocks. Now a node whose 
 ## B199
 
 `recover` now declares a loss, which is what makes later children draw their ids, only if there is a lost node, a group without a quorum, an earlier recovery, or a split that the topology lacks.
+
+## Review
+
+An independent review found four holes by reading.
+
+| Hole | Cure |
+|---|---|
+| An empty node of the original took the generation of a recovered copy that dialled it, and as a known peer then superseded the whole original | It takes a generation only from an address that it knows. The check had left empty nodes out of its meeting with a copy. Planted as `empty-node-follows-a-copy` |
+| A backup from before `witness FOLDER` began its generation in the former witness, which no node that was given up reads | `recover` follows the former witness to the present one, and so does each node's reading. A node opens a record only if the witness has stood still, or after a pause |
+| A copy with two of three nodes at new addresses took the witness of an original that was down | `--witness` is needed if most have moved, and not only if all have |
+| An id whose outcome was guessed was marked as uncertain only at the end of the run | It is marked as soon as it is reported. A run that is killed between the guess and its next poll, 50 ms later, still leaves it only in the node's log |
 
 ## What was run
 

@@ -155,6 +155,12 @@ final class ForcedRecovery {
     }
   }
 
+  /** At once, since the next run would not find a transaction that this one has decided. */
+  void markUncertain(String guessedHex) {
+    uncertainIds.add(guessedHex);
+    unlessSilent(() -> uncertainIds.send(survivorsIn(newest())));
+  }
+
   private static void unlessSilent(Runnable step) {
     try {
       step.run();

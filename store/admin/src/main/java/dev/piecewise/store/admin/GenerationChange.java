@@ -7,6 +7,7 @@ import dev.piecewise.store.server.generation.GenerationReport;
 import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.WitnessPoller;
+import dev.piecewise.store.server.witness.WitnessForwarding;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -44,6 +45,9 @@ final class GenerationChange {
    * The first look at the witness since the survivors' directory last led. Null if there is none.
    */
   private Sighting watched;
+
+  /** Where the witness that the survivors know has sent this recovery on to. */
+  private Optional<String> successor = Optional.empty();
 
   private boolean begun;
 
@@ -88,10 +92,11 @@ final class GenerationChange {
     return states().anyMatch(GenerationState::isSuperseded);
   }
 
-  /** The witness that the operator has named, until the survivors' topology has it. */
+  /** The witness of the new generation, until the survivors' topology has it. */
   Optional<String> witnessToName() {
-    return newWitness.filter(
-        named -> reports.values().stream().anyMatch(it -> !it.witness().equals(named)));
+    return newWitness
+        .or(() -> successor.filter(_ -> begun))
+        .filter(named -> reports.values().stream().anyMatch(it -> !it.witness().equals(named)));
   }
 
   private Stream<GenerationState> states() {
@@ -113,10 +118,10 @@ final class GenerationChange {
    * @param directoryLeads whether a survivor leads the directory, and so writes to the witness
    */
   void begin(boolean directoryLeads) throws InterruptedException {
-    requireNoCopy();
     int first = survivors.ids().getFirst();
     long parent = reports.get(first).state().current().id();
     Sighting seen = sight();
+    requireNoCopy();
     // A directory writes only to a witness of its own generation.
     if (!seen.position().equals(WitnessPosition.UNCLAIMED)
         && !(directoryLeads && seen.position().generation() == parent)) {
@@ -160,16 +165,18 @@ final class GenerationChange {
   }
 
   private String witness() {
-    return newWitness.orElseGet(() -> reports.get(survivors.ids().getFirst()).witness());
+    return newWitness
+        .or(() -> successor)
+        .orElseGet(() -> reports.get(survivors.ids().getFirst()).witness());
   }
 
   /** A relative location is in the folder of a local cluster, and was copied with it. */
   private void requireNoCopy() {
     if (newWitness.isEmpty()
         && Path.of(witness()).isAbsolute()
-        && reports.values().stream().allMatch(GenerationReport::moved)) {
+        && 2 * reports.values().stream().filter(GenerationReport::moved).count() > reports.size()) {
       throw refusal(
-          ("every node is at a new address, so this may be a copy of a cluster that still uses the"
+          ("most nodes are at new addresses, so this may be a copy of a cluster that still uses the"
                   + " witness %s. Give the copy a witness of its own with --witness FOLDER. If the"
                   + " original is gone for good, that may be the same folder")
               .formatted(witness()));
@@ -195,8 +202,22 @@ final class GenerationChange {
     watched = null;
   }
 
+  /** Folders from before the cluster changed its witness name one that no other node reads. */
   private Sighting sight() {
-    String witness = witness();
+    Sighting sighting = sight(witness());
+    for (int hop = 0;
+        newWitness.isEmpty() && !sighting.position().successor().equals(Witness.NONE);
+        hop++) {
+      if (hop == WitnessForwarding.MOST_HOPS) {
+        throw unusable(witness(), "its successors lead to no present witness");
+      }
+      successor = Optional.of(sighting.position().successor());
+      sighting = sight(witness());
+    }
+    return sighting;
+  }
+
+  private Sighting sight(String witness) {
     if (witness.equals(Witness.NONE)) {
       return new Sighting(witness, WitnessPosition.UNCLAIMED, System.nanoTime());
     }

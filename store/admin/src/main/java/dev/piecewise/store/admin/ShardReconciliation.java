@@ -106,7 +106,7 @@ final class ShardReconciliation {
       if (answer.isEmpty()) {
         failures++;
       } else {
-        tell(answer.get());
+        tell(answer.get(), recovery);
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
           return report(null);
@@ -124,10 +124,13 @@ final class ShardReconciliation {
   }
 
   /** At once, since this run may be interrupted, and the next would not find what it has mended. */
-  private void tell(ReconciliationReport news) {
+  private void tell(ReconciliationReport news, ForcedRecovery recovery) {
     news.slots().stream().filter(slots::add).forEach(it -> progress.accept(describe(it)));
     for (Transaction transaction : news.transactions()) {
       if (!transaction.equals(transactions.put(transaction.attempt(), transaction))) {
+        if (transaction.guessed() && transaction.idHex() != null) {
+          recovery.markUncertain(transaction.idHex());
+        }
         progress.accept(describe(transaction));
       }
     }

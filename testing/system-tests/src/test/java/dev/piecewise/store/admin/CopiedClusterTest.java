@@ -61,7 +61,7 @@ class CopiedClusterTest {
 
       live.kill(1);
       Verb.run(recover, "--json").isRefused("nodes [2] know their peers at other addresses");
-      Verb.run(recover, "--lost", 2).isRefused("every node is at a new address");
+      Verb.run(recover, "--lost", 2).isRefused("most nodes are at new addresses");
       live.start(1);
       live.awaitAllUp();
       Verb.run(recover, "--lost", 2, "--witness", live.witness()).isRefused("running elsewhere");

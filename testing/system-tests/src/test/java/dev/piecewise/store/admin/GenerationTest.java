@@ -13,12 +13,16 @@ import dev.piecewise.store.server.generation.Generation;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.NodeReport;
+import dev.piecewise.store.server.node.RecordingPlan;
 import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessForwarding;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +157,45 @@ class GenerationTest {
     }
   }
 
+  /** The nodes that it gives up read only the present one. */
+  @Test
+  void aBackupThatNamesAFormerWitnessBeginsItsGenerationInThePresentOne() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
+      write(cluster, 0);
+      backUp(cluster);
+      cluster.run("up").succeeds();
+      Path present = backups.resolve("present");
+      cluster.run("witness", present).succeeds();
+      cluster.await("the former names it", _ -> formerNames(present));
+      cluster.killAll();
+      putBack(cluster);
+
+      recover(cluster);
+
+      assertThat(generations())
+          .containsExactly(witnessIn(present).latestName().generation())
+          .doesNotContain(Generation.FIRST.id());
+      cluster.killAll();
+      cluster.run("up").succeeds();
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  private boolean formerNames(Path present) {
+    try {
+      return new WitnessForwarding(RecordingPlan.codec())
+          .successorOf("", witnessIn(dir.resolve("witness")))
+          .equals(Optional.of(present.toString()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private WitnessFolder witnessIn(Path folder) {
+    return new WitnessFolder(
+        folder, LocalCluster.in(new ClusterFolder(dir)).config().founding().id());
+  }
+
   @Test
   void aRecoveryThatIsInterruptedAsItBeginsItsGenerationHarmsNobody() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
@@ -165,8 +208,7 @@ class GenerationTest {
       cluster.kill(2);
 
       // The node that has written this has died before it could tell anyone.
-      String founding = LocalCluster.in(new ClusterFolder(dir)).config().founding().id();
-      assertThat(new WitnessFolder(dir.resolve("witness"), founding).begin(recorded)).isTrue();
+      assertThat(witnessIn(dir.resolve("witness")).begin(recorded)).isTrue();
 
       cluster.start(2);
       cluster.await("all have entered it", _ -> generations().equals(List.of(recorded)));

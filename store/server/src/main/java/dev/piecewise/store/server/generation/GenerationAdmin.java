@@ -1,9 +1,11 @@
 package dev.piecewise.store.server.generation;
 
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFile;
 import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessForwarding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +27,10 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 public record GenerationAdmin(
-    NodeGeneration generation, WitnessPoller poller, WitnessAccess access) {
+    NodeGeneration generation,
+    WitnessPoller poller,
+    WitnessAccess access,
+    WitnessForwarding forwarding) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -36,7 +41,7 @@ public record GenerationAdmin(
   public Record answer(List<String> words) {
     String step = words.isEmpty() ? "" : words.getFirst().toUpperCase(Locale.ROOT);
     if (step.equals("WITNESS") && words.size() == 2) {
-      return on(words.get(1), GenerationAdmin::positionOf);
+      return on(words.get(1), folder -> positionOf(words.get(1), folder));
     } else if (step.equals("PREPARE") && words.size() == 4) {
       generation.prepare(idIn(words.get(1)), Long.parseLong(words.get(2)), idIn(words.get(3)));
     } else if (step.equals("RECORD") && words.size() == 4) {
@@ -65,16 +70,29 @@ public record GenerationAdmin(
     return Generation.requireId(Long.parseLong(word));
   }
 
-  private static WitnessPosition positionOf(WitnessFolder folder) throws IOException {
+  private WitnessPosition positionOf(String location, WitnessFolder folder) throws IOException {
     if (!folder.isClaimed()) {
       return WitnessPosition.UNCLAIMED;
     }
     WitnessFile.Name latest = folder.latestName();
-    return new WitnessPosition(latest.generation(), latest.index());
+    return new WitnessPosition(latest.generation(), latest.index(), successorOf(location, folder));
+  }
+
+  /** A new generation needs nothing of the last record, so one that is damaged does not stop it. */
+  private String successorOf(String location, WitnessFolder folder) {
+    try {
+      return forwarding.successorOf(location, folder).orElse(Witness.NONE);
+    } catch (IOException _) {
+      return Witness.NONE;
+    }
   }
 
   private static boolean record(WitnessFolder folder, long seen, long id) throws IOException {
-    return positionOf(folder).generation() == seen && folder.begin(id);
+    long present =
+        folder.isClaimed()
+            ? folder.latestName().generation()
+            : WitnessPosition.UNCLAIMED.generation();
+    return present == seen && folder.begin(id);
   }
 
   private <T> T on(String location, WitnessAccess.Operation<T> operation) {

@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.generation;
 
+import dev.piecewise.store.contracts.placement.Witness;
+
 /**
  * What {@code recover} needs to know of one node in order to begin a generation.
  *
@@ -11,8 +13,9 @@ public record GenerationReport(GenerationState state, String witness, boolean mo
    * The latest file of a witness.
    *
    * @param generation -1 if the folder has no file of this cluster
+   * @param successor the witness that the cluster has gone on to, or {@link Witness#NONE}
    */
-  public record WitnessPosition(long generation, long index) {
-    public static final WitnessPosition UNCLAIMED = new WitnessPosition(-1, 0);
+  public record WitnessPosition(long generation, long index, String successor) {
+    public static final WitnessPosition UNCLAIMED = new WitnessPosition(-1, 0, Witness.NONE);
   }
 }

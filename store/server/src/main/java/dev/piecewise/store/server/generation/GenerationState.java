@@ -34,7 +34,7 @@ public record GenerationState(
 
   /** What the node's log and table hold. The order of the constants is stored. */
   public enum Stores {
-    /** Nothing, so the node is of no generation until it meets a peer. */
+    /** Nothing, so the node is of no generation until it meets a peer that it knows. */
     EMPTY,
     /** The history of the current generation. */
     CURRENT,
@@ -104,7 +104,9 @@ public record GenerationState(
    *     may be of a copy of the cluster, whose recoveries are its own affair
    */
   public GenerationState meet(GenerationState peer, boolean isKnown) {
-    if (peer.stores != Stores.CURRENT || stores == Stores.ABANDONED) {
+    if (peer.stores != Stores.CURRENT
+        || stores == Stores.ABANDONED
+        || (stores == Stores.EMPTY && !isKnown)) {
       return this;
     } else if (stores == Stores.EMPTY) {
       // It stays a survivor of a recovery that has counted on it.

@@ -2,7 +2,15 @@ package dev.piecewise.store.server.generation;
 
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.witness.WitnessAccess;
+import dev.piecewise.store.server.witness.WitnessFile;
+import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessForwarding;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -25,11 +33,19 @@ public final class WitnessPoller implements AutoCloseable {
   /** A sleep does not end early when the machine has been suspended, so it is kept short. */
   private static final Duration NAP = Duration.ofMillis(100);
 
+  /** The latest file of a witness, and if it has been opened, the successor that it names. */
+  private record Sighting(WitnessFile.Name name, boolean opened, Optional<String> successor) {}
+
   private final WitnessAccess access;
+  private final WitnessForwarding forwarding;
   private final LongSupplier uptimeMillis;
   private final LongConsumer reader;
   private final Thread thread =
       Thread.ofPlatform().daemon().name("generation").unstarted(this::run);
+
+  /** By location. */
+  private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
+
   private volatile String location;
   private volatile long triedAtMillis;
 
@@ -40,11 +56,17 @@ public final class WitnessPoller implements AutoCloseable {
    * @param reader is given each generation that is read
    */
   public WitnessPoller(
-      WitnessAccess access, String location, LongSupplier uptimeMillis, LongConsumer reader) {
+      WitnessAccess access,
+      WitnessForwarding forwarding,
+      String location,
+      LongSupplier uptimeMillis,
+      LongConsumer reader) {
     this.access = access;
+    this.forwarding = forwarding;
     this.location = location;
     this.uptimeMillis = uptimeMillis;
     this.reader = reader;
+    triedAtMillis = uptimeMillis.getAsLong() - VALIDITY.toMillis();
     try {
       poll();
     } catch (InterruptedException _) {
@@ -89,10 +111,8 @@ public final class WitnessPoller implements AutoCloseable {
     String witness = location;
     if (!witness.equals(Witness.NONE)) {
       // A read that comes too late for this try is still news.
-      Future<?> read =
-          access
-              .submit(witness, folder -> folder.latestName().generation())
-              .thenAccept(reader::accept);
+      boolean wasAway = beganMillis - triedAtMillis >= VALIDITY.toMillis();
+      Future<?> read = read(witness, wasAway, WitnessForwarding.MOST_HOPS);
       try {
         read.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       } catch (ExecutionException | TimeoutException _) {
@@ -100,6 +120,39 @@ public final class WitnessPoller implements AutoCloseable {
       }
     }
     triedAtMillis = beganMillis;
+  }
+
+  /** A node that has been away may know only a former witness. */
+  private CompletableFuture<Void> read(String witness, boolean wasAway, int hops) {
+    return access
+        .submit(witness, folder -> sight(witness, folder, wasAway))
+        .thenCompose(
+            sighting ->
+                sighting
+                    .successor()
+                    .filter(_ -> hops > 0)
+                    .map(next -> read(next, wasAway, hops - 1))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)));
+  }
+
+  /**
+   * A listing is enough while a witness gets new records. One that has stopped may be a former one,
+   * so its last is opened, once.
+   */
+  private Sighting sight(String witness, WitnessFolder folder, boolean wasAway) throws IOException {
+    WitnessFile.Name name = folder.latestName();
+    reader.accept(name.generation());
+    Sighting before = sightings.get(witness);
+    boolean isSame = before != null && before.name().equals(name);
+    if (isSame && before.opened()) {
+      return before;
+    }
+    boolean opens = isSame || wasAway || before == null;
+    var now =
+        new Sighting(
+            name, opens, opens ? forwarding.successorOf(witness, folder) : Optional.empty());
+    sightings.put(witness, now);
+    return now;
   }
 
   @Override

@@ -4,12 +4,14 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.Uptime;
+import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.generation.WitnessPoller;
 import dev.piecewise.store.server.witness.WitnessAccess;
+import dev.piecewise.store.server.witness.WitnessForwarding;
 import dev.piecewise.store.server.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,8 @@ final class GenerationWiring implements AutoCloseable {
 
   /** Null until the node serves. */
   private WitnessPoller poller;
+
+  private WitnessForwarding forwarding;
 
   GenerationWiring(ClusterConfig config, int id, Path folder) throws IOException {
     this.folder = folder;
@@ -40,10 +44,12 @@ final class GenerationWiring implements AutoCloseable {
   }
 
   /** Comes before the node's machines start, so that none runs if the witness knows better. */
-  void start(Node node, String founding, Consumer<Throwable> onFailure) {
+  void start(Node node, String founding, Codec codec, Consumer<Throwable> onFailure) {
+    forwarding = new WitnessForwarding(codec);
     poller =
         new WitnessPoller(
             new WitnessAccess(folder, founding),
+            forwarding,
             WitnessLocation.storedIn(folder),
             Uptime.SYSTEM,
             generation::learn);
@@ -89,7 +95,7 @@ final class GenerationWiring implements AutoCloseable {
   }
 
   GenerationAdmin admin(WitnessAccess access) {
-    return new GenerationAdmin(generation, poller, access);
+    return new GenerationAdmin(generation, poller, access, forwarding);
   }
 
   @Override

@@ -58,6 +58,7 @@ public final class StoreNode implements AutoCloseable {
   private final ClusterConfig config;
   private final Path folder;
   private final NodeWiring nodeWiring;
+  private final Codec codec = NodeWiring.codec();
   private final Node node;
   private final WitnessAccess witnessAccess;
   private final GenerationWiring generations;
@@ -79,7 +80,6 @@ public final class StoreNode implements AutoCloseable {
     // No machine runs before the founding is known.
     this.witnessAccess =
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
-    Codec codec = NodeWiring.codec();
     try {
       this.generations = new GenerationWiring(config, id, this.folder);
     } catch (IOException failure) {
@@ -92,7 +92,7 @@ public final class StoreNode implements AutoCloseable {
             settings,
             codec,
             nodeWiring.bindings(
-                configSource, membership(), this::place, this::tables, () -> witnessStore(codec)));
+                configSource, membership(), this::place, this::tables, this::witnessStore));
     // Until it has read or heard a topology, any peer may be one that has been removed.
     node.exclude(_ -> true, TOPOLOGY);
     try {
@@ -113,7 +113,7 @@ public final class StoreNode implements AutoCloseable {
     return node.place() + address.hashCode();
   }
 
-  private WitnessStore witnessStore(Codec codec) {
+  private WitnessStore witnessStore() {
     return new WitnessStore(witnessAccess, codec, generations.generation()::ofWitness, node::send);
   }
 
@@ -260,7 +260,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, OperatorToken token) {
-    generations.start(node, config.founding().id(), onFailure);
+    generations.start(node, config.founding().id(), codec, onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);

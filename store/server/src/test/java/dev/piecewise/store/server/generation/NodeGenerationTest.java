@@ -52,6 +52,20 @@ class NodeGenerationTest implements NodeGeneration.Listener {
   }
 
   @Test
+  void norDoesAnEmptyNodeOfTheOriginalEnterItsGeneration() throws IOException {
+    NodeGeneration copy = recovered(start(1, COPY));
+    copy.noteTopology(topologyOf(COPY));
+    var empty = new NodeGeneration(dir, false, 3, LIVE);
+
+    assertThat(empty.judge(1, copy.credentialsFor(3))).isInstanceOf(Admission.Refused.class);
+    assertThat(empty.state()).isEqualTo(GenerationState.EMPTY);
+
+    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3)))
+        .isEqualTo(new Admission.Admitted());
+    assertThat(empty.state()).isEqualTo(GenerationState.FOUNDED);
+  }
+
+  @Test
   void aMemberGivesUpItsStoresOnlyForARunningNodeOfTheNewGeneration() throws IOException {
     NodeGeneration late = start(3, LIVE);
     late.learn(SECOND);

@@ -137,14 +137,14 @@ final class AnyRecoveries implements Machine<Object>, Spontaneous {
 
   private void meetCopy(int node) {
     GenerationState own = state(node);
-    long id = Generation.idAfter(own.highestKnown(), Integer.MAX_VALUE);
-    GenerationState copy = own.prepare(own.current().id(), Generation.FIRST.id(), id).learn(id);
-    if (own.stores() == Stores.CURRENT) {
-      GenerationState after = own.meet(copy, false);
-      Require.that(
-          after.equals(own) && !after.yieldsTo(copy) && !after.admits(copy),
-          "the recovery of a copy changes nothing in its original");
-    }
+    GenerationState copied = own.stores() == Stores.CURRENT ? own : GenerationState.FOUNDED;
+    long id = Generation.idAfter(copied.highestKnown(), Integer.MAX_VALUE);
+    GenerationState copy =
+        copied.prepare(copied.current().id(), Generation.FIRST.id(), id).learn(id);
+    GenerationState after = own.meet(copy, false);
+    Require.that(
+        after.equals(own) && !after.yieldsTo(copy) && !after.admits(copy),
+        "the recovery of a copy changes nothing in its original");
   }
 
   private void connect(int dialler, int listener, Context step) {
