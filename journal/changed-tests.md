@@ -735,3 +735,16 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
 | Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
 | The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |
+
+# An independent review of the changes for stored traces and B28
+
+The reviewer wrote none of them, and read the differences without running them.
+
+| Change | Verdict |
+|---|---|
+| `staysFixed` and `OldBugsTest` | As strict together. `OldBugsTest` alone is looser, since `--update` may follow a trace past steps that have changed. But `staysFixed` covers the same folders, and demands the same promise from the stored steps |
+| `assertRefused` in `OtherJvmTest`, and `SuiteOrderTest` | Stricter in `OtherJvmTest`, which now demands the kind of violation and a replay. As strict in `SuiteOrderTest` |
+| Three expected messages name less: "a Set.of" for the field's name, and no "that the check was given" or "for a step" | The same code is refused, but a user is told a little less about which set it was |
+| `norMayAMonitorDraw` | Weaker in one respect: `inconclusive` is not a violation. It is an exact verdict that fails a test or a plan all the same, and the draw is named |
+| `Finds`, `SortsByText` and reflection | The code that is now allowed does the same in every JVM. Each has a counterpart that does not, and is still refused |
+| `SameVerdictsTest` and `SoundPlansTest` | As strict. `runUnconfirmed` still replays each violation in its own JVM, as `run` did. The generated systems are no longer scanned for nondeterminism, which neither test was about |
