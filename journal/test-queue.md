@@ -34,6 +34,17 @@ This does not see a slow disk, which all jobs share, or time that a hypervisor t
 
 **No root.** As `nobody` on two cores, with user namespaces, clusters and the browser passed. Only `StatusTest`'s hung disk needs root, for its loop device.
 
+## What it gained
+
+`.ci/run` ran once on a clean clone of 0376dfc9, on 32 cores. Its queue of 2,191 tests in 220 jobs took **15 min 10 s**. The build and the listing come before that. They were not timed in that run,
+and took 20 to 40 s in others, with Maven's downloads in place. No job was starved or skipped. Six tests failed on an assertion or a checker's violation.
+
+The longest were `PromisesTest` (731 s on six cores; 815 s on four, on a busy machine), the check `whole.promises` (201 s), `PromisesTest`'s second case (200 s) and the strict build (166 s).
+The one sample that was taken, after ten minutes, showed the cores 13% idle. So the suite is bound by CPU, and `PromisesTest` is a floor of 12 minutes. The parts were not measured one by one.
+
+The forecast said 18 minutes, with 50 tests at the guess of 60 s. With that run's times it says 16. It says 3 minutes for `--quick` on 32 cores, where the strict build is the floor, and on two cores
+18 minutes for `--quick` and four and a half hours for everything. None of those three has been run. Neither has `--long`.
+
 ## An AOT cache for nodes does not pay
 
 Three nodes were started on a busy machine, three times each way, alternately. A node took 3.9, 4.3 and 4.7 s of CPU without a cache, and 3.5, 3.6 and 3.7 s with one. `up` took 4.9, 5.2 and 5.7 s without, and 4.2, 4.6 and 5.3 s with.

@@ -11,13 +11,16 @@ import java.util.List;
 final class Omissions {
   private Omissions() {}
 
-  static List<String> on(Sandbox sandbox, Path programs) throws IOException, InterruptedException {
+  static List<String> on(Sandbox sandbox, Path root) throws IOException, InterruptedException {
     var lines = new ArrayList<String>();
-    for (String line : Files.readAllLines(programs)) {
+    for (String line : Files.readAllLines(root.resolve("testing/runner/programs.txt"))) {
       String[] fields = line.split("; +", -1);
       if (!line.startsWith("#") && !succeeds(fields[1])) {
         lines.add("Skipped for want of Debian's package %s: %s.".formatted(fields[0], fields[2]));
       }
+    }
+    if (!Files.isDirectory(root.resolve("testing/system-tests/node_modules/ioredis"))) {
+      lines.add("Skipped until \"npm ci --prefix testing/system-tests\" has run: the test of ioredis.");
     }
     if (!succeeds("((EUID == 0))")) {
       lines.add("Skipped for want of root: StatusTest's hung disk.");

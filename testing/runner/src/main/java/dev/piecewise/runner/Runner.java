@@ -116,7 +116,7 @@ public final class Runner implements Callable<Integer> {
     var folders = new RunFolders(RunFolders.createLogs(root), RunFolders.createScratch());
     var report = new Report(out, folders.logs(), "true".equals(System.getenv("CI")));
     report.say(plan(chosen, jobs, machine));
-    Omissions.on(sandbox, root.resolve("testing/runner/programs.txt")).forEach(report::say);
+    Omissions.on(sandbox, root).forEach(report::say);
     if (names.isEmpty()) {
       report.say(
           "Not selected: %d tests.%s"
