@@ -106,7 +106,7 @@ class DeadlinesTest {
   static Stream<Named<List<Op>>> work() {
     return Stream.of(
         Named.of("wide reads", reads(32)),
-        Named.of("narrow reads", reads(2)),
+        Named.of("narrow reads", reads(31)),
         Named.of("wide writes", Collections.nCopies(32, new Op.Add(Bytes.of("k"), 1))));
   }
 
@@ -115,14 +115,16 @@ class DeadlinesTest {
   @MethodSource("work")
   void aCrowdIsAnsweredWithinTwoSecondsThoughItsQueueMoves(List<Op> ops) {
     ask(REQUESTS, ops);
+    rig.ask(WRITE);
     serveForTenths(13);
     assertThat(rig.answers).hasSize(39).doesNotContain(REFUSED);
 
     serveForTenths(7);
-    assertThat(rig.answers).hasSize(REQUESTS);
+    assertThat(rig.answers).as("with the write behind the crowd").hasSize(REQUESTS + 1);
+    // That one's time is up too. Its client sends it again.
     rig.ask(WRITE);
     serveForTenths(15);
-    assertThat(rig.answers).last().isInstanceOf(CommandResult.Committed.class);
+    assertThat(rig.answers).hasSize(REQUESTS + 2).last().isInstanceOf(CommandResult.Committed.class);
   }
 
   @ParameterizedTest

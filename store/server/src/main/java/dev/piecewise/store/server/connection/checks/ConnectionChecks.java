@@ -198,10 +198,10 @@ public final class ConnectionChecks implements Suite {
             .of(
                 onTheStoreModel()
                     .and(ConnectionPieces.anyClients(COORDINATORS, AROUND_A_PAUSE))
-                    .watchedBy("input from before a pause is refused", PauseMonitor::new))
+                    .watchedBy("input from before a pause is refused", () -> new PauseMonitor(0)))
             .faults(FAULTS)
             .reachesMark("reply REFUSED", "reply TRYAGAIN", "reply array", "reply COMMITTED")
-            .search(Search.exhaustive(SMALL.mishaps(0))),
+            .search(Search.exhaustive(SMALL.mishaps(0).crashes(1))),
         refinement("pause", AROUND_A_PAUSE, small).reachesMark("reply REFUSED", "reply array"),
         refinement("pipelines", PIPELINES, small)
             .reachesMark(

@@ -14,11 +14,16 @@ import java.util.TreeSet;
 
 /**
  * After a pause, a connection lets the store run only calls that arrived since. It tells calls
- * apart by their keys, and is for a single client whose node does not crash.
+ * apart by their keys, and is for a single client.
  */
 public final class PauseMonitor implements Monitor {
   private final TreeSet<Bytes> keysSincePause = new TreeSet<>();
+  private final int node;
   private long pausedUntilMillis;
+
+  public PauseMonitor(int node) {
+    this.node = node;
+  }
 
   @Override
   public void observe(Event event) {
@@ -34,6 +39,10 @@ public final class PauseMonitor implements Monitor {
                   || opsOf(request.command()).stream()
                       .allMatch(op -> keysSincePause.contains(op.key())),
               "a call from before a pause does not begin after it");
+      case Event.Crashed crashed when crashed.node() == node -> {
+        pausedUntilMillis = 0;
+        keysSincePause.clear();
+      }
       default -> {}
     }
   }
