@@ -736,3 +736,10 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | Other tests see four processors, where they saw all | A check's search is bounded by steps, not by time. Fewer threads of the checker race with each other |
 | Tests see other modules as jars, where they saw folders of classes | It is what the launcher runs |
 | The known issues are jobs of the queue | Same cores, namespaces, verdicts and time limits. None is left out for want of time |
+
+# After a review of the tests of deadlines
+
+| Change | Why it is as strict |
+|---|---|
+| `DeadlinesTest.aCrowd…` sends its unrelated write behind the crowd again, and its narrow reads have 31 keys again | That write can no longer wait for its turn. It must be answered within 2 s, and its resend must commit by 3.5 s, where the old test allowed 7 s |
+| `PauseMonitor` starts over at a crash, and `connection.pause` has one | It held a dead process's pause against the next one, which `CounterpartsTest` showed. It still catches `pause-spares-waiting-calls` |
