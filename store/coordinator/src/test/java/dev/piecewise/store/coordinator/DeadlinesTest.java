@@ -124,7 +124,10 @@ class DeadlinesTest {
     // That one's time is up too. Its client sends it again.
     rig.ask(WRITE);
     serveForTenths(15);
-    assertThat(rig.answers).hasSize(REQUESTS + 2).last().isInstanceOf(CommandResult.Committed.class);
+    assertThat(rig.answers)
+        .hasSize(REQUESTS + 2)
+        .last()
+        .isInstanceOf(CommandResult.Committed.class);
   }
 
   @ParameterizedTest
