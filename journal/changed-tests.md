@@ -749,3 +749,9 @@ The reviewer wrote none of them, and read the differences without running them.
 | `norMayAMonitorDraw` | Weaker in one respect: `inconclusive` is not a violation. It is an exact verdict that fails a test or a plan all the same, and the draw is named |
 | `Finds`, `SortsByText` and reflection | The code that is now allowed does the same in every JVM. Each has a counterpart that does not, and is still refused |
 | `SameVerdictsTest` and `SoundPlansTest` | As strict. `runUnconfirmed` still replays each violation in its own JVM, as `run` did. The generated systems are no longer scanned for nondeterminism, which neither test was about |
+# After a review of the tests of deadlines
+
+| Change | Why it is as strict |
+|---|---|
+| `DeadlinesTest.aCrowd…` sends its unrelated write behind the crowd again, and its narrow reads have 31 keys again | That write can no longer wait for its turn. It must be answered within 2 s, and its resend must commit by 3.5 s, where the old test allowed 7 s |
+| `PauseMonitor` starts over at a crash, and `connection.pause` has one | It held a dead process's pause against the next one, which `CounterpartsTest` showed. It still catches `pause-spares-waiting-calls` |
