@@ -20,7 +20,8 @@ final class Omissions {
       }
     }
     if (!Files.isDirectory(root.resolve("testing/system-tests/node_modules/ioredis"))) {
-      lines.add("Skipped until \"npm ci --prefix testing/system-tests\" has run: the test of ioredis.");
+      lines.add(
+          "Skipped until \"npm ci --prefix testing/system-tests\" has run: the test of ioredis.");
     }
     if (!succeeds("((EUID == 0))")) {
       lines.add("Skipped for want of root: StatusTest's hung disk.");
