@@ -643,9 +643,23 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
 | The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
 | `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
+
+# An independent review of the changes for stock clients, the 2 s limit and log positions
+
+It was done by reading. The changes under those three headings are as strict as they say, but for these.
+
+| Change | What is weaker |
+|---|---|
+| `WideReadsTest` became part of `DeadlinesTest` | The old test demanded that a write which was sent behind the crowd commits. The new one sends its write only after the whole crowd has been answered. Its narrow reads have 2 keys, where 31 tested the boundary |
+| `LostCoordinatorTest` resends in its first round | A healthy, cold cluster may now refuse a write or leave it in doubt, which it could not before. That follows from the shorter limit, but it is a looser demand. A round 0 that was in doubt may also land after a later round |
+| The checks of one log run a shard's | The directory's log keeps two deep searches for safety. It has lost its exhaustive searches, refinement and progress, which now cover a shard's log |
+| `participant.split.crashing` has an instant fetcher | The plan no longer counts that refinement |
+| `old-disk-counts-at-once` has a second hunk | It now plants two changes, so it shows less about the first alone |
+| `placement.splitter` answers each request | It answers every one at once, so no run is left in which a request goes unanswered, as all did before |
+
 # Answering within 2 s: B194, B198, K5
 
-The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
+The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change.
 
 | Change | Why it is as strict |
 |---|---|

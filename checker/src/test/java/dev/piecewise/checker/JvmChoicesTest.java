@@ -1,5 +1,6 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.machine.Machine;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -236,6 +237,23 @@ class JvmChoicesTest {
               .invariant("it is first", Predicate.not(_ -> Hidden.first() != expected));
       assertThat(Fixtures.violationOf(check, OPTIONS).promise()).contains("can see the order of");
     }
+  }
+
+  record Moody() implements Machine<Object> {
+    @Override
+    public void receive(Object message, Context context) {
+      Require.that(System.nanoTime() != 0, "time has begun");
+    }
+  }
+
+  @Test
+  void aModelThatOnlyExplainsRunsIsWatchedToo() {
+    Check check =
+        Check.named("test")
+            .of(Fixtures.bob(Idle::new))
+            .refines(Piece.model("moody").bind(_ -> new Moody(), Fixtures.BOB).start(Fixtures.BOB.at(1)))
+            .within(Fixtures.alice(() -> new Fixtures.Greeter("look")));
+    assertThat(Fixtures.violationOf(check).promise()).contains("Moody.receive calls System.nanoTime");
   }
 
   /** Only a rare message reads its constant. */

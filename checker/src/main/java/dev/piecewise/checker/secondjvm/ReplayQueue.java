@@ -36,6 +36,9 @@ final class ReplayQueue {
   /** A hang takes seconds to replay, and its JVM is lost, so it does not hold up the shared one. */
   private static final int QUEUES_FOR_SPOILERS = 3;
 
+  private static final Optional<Reply> NO_MEMORY =
+      Optional.of(new Reply(null, "nothing could be replayed, since this JVM's heap was full"));
+
   private static final Map<Key, ReplayQueue> QUEUES = new ConcurrentHashMap<>();
   private static final AtomicInteger SPOILERS = new AtomicInteger();
 
@@ -84,8 +87,14 @@ final class ReplayQueue {
     while (true) {
       try {
         Job job = waiting.take();
-        if (!job.reply.isDone()) {
-          job.reply.complete(Optional.of(run(job)));
+        try {
+          if (!job.reply.isDone()) {
+            job.reply.complete(Optional.of(run(job)));
+          }
+        } catch (OutOfMemoryError _) {
+          // Some search has filled the heap. Without this thread, every later check would wait.
+          job.reply.complete(NO_MEMORY);
+          discard();
         }
       } catch (InterruptedException _) {
         // A test runner may interrupt all threads, and later checks still need this one.
