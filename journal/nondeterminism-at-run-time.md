@@ -38,3 +38,17 @@ The JDK's hooks name private classes, so the agent refuses to start if one of th
 ## What it gives up
 
 The scan refused code that no run reached. The agent does not, and a pass never spoke for such code either.
+
+## What it costs
+
+The commit before and the commit after, in turn, three times each, with two threads on three cores of a busy machine. The second JVM ran on those cores too.
+
+| Check | Before | After |
+|---|---|---|
+| `examples.tickets.office`, the whole command | 2.7, 2.5, 2.9 s | 4.1, 4.3, 4.0 s |
+| `examples.two-phase.8`, the search of 1.7 million states | 1.3, 1.3, 1.2 s | 1.3, 1.4, 1.3 s |
+| `replication.safety.five`, thousands of steps in 12 s | 787, 709, 650 | 751, 693, 659 |
+| `participant.refines-shard.bank`, the same | 157, 205, 158 | 145, 167, 149 |
+| `microraft.0.7.guarded.three`, the same | 7,419, 8,339, 9,403 | 6,950, 7,864, 5,608 |
+
+So a command takes about 1.4 s longer, and a short search makes 2 to 6% fewer steps by the medians, but 17% for MicroRaft, whose worst run made 40% fewer. That run was not explained, and the hooks' share was not told apart from the second JVM's.

@@ -13,6 +13,9 @@ a static field that a test has set, or a cause that nobody has thought of.
 | A check that a suite built, run without it | The copy has lost how it was built | `Check.named` notes the suite whose `checks` is on the stack, and the second JVM builds that suite under the agent |
 | When, under `--time` | After the time, the replays of 210 checks would overrun it. At the start, they would slow the search for a shallow bug | From half time on, 40 steps of each check. Violations go first, and what is not done 12 s after the time is inconclusive |
 
+With `--time 60s` the whole plan ended after 67 s on three overloaded cores and 71 s at idle priority, and with `--time 90s` after 102 s. No replay was left undone.
+The whole test suite took 15 minutes on 32 cores with both the agent and the second JVM.
+
 ## What failed
 
 - The oracle's tests make tens of thousands of checks on many threads, and one JVM replayed them in turn. `SameVerdictsTest` had not ended after 7 minutes, where it had taken 98 s. They now use it for one seed in 25.
@@ -20,3 +23,5 @@ a static field that a test has set, or a cause that nobody has thought of.
 - Eight hangs were replayed in turn, each killing the shared JVM.
 - A copy of `ArrayList.subList` threw `ConcurrentModificationException`, since serialization resets the list's count of changes.
 - The suite that built a check was at first part of what a plan compares, so the plan of the store no longer added up.
+- The test of a heap that is too small hung once, for 14 minutes, at a count of states where the table grows. It did not recur in 27 runs. By reading: if the heap filled as `StateSet` grew, the next thread rehashed into a table of three entries.
+  That fault was older than the agent, and is fixed.

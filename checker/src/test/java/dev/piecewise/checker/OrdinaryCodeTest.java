@@ -1,5 +1,7 @@
 package dev.piecewise.checker;
 
+import java.util.function.Supplier;
+import dev.piecewise.machine.Machine;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -180,7 +182,7 @@ class OrdinaryCodeTest {
   @SuppressWarnings("ObjectToString")
   static Object logsIfEmpty() {
     if (WORDS.isEmpty()) {
-      LOG.warning("no words for " + new Object());
+      LOG.warning("no words for " + new OtherJvmTest.Token());
     }
     return 1;
   }
@@ -279,6 +281,64 @@ class OrdinaryCodeTest {
   @TestFactory
   Stream<DynamicTest> soMayALibrary() {
     return DynamicTest.stream(harmless(), code -> assertPasses(inALibrary(code).run(OPTIONS)));
+  }
+
+  static final class DoesNotThrow extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = require(new Names(Set.of("ann", "bob")), true);
+    }
+  }
+
+  static final class DoesNotLog extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = logsIfEmpty();
+    }
+  }
+
+  static final class ReadsAConstant extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Tokens.LENGTH;
+    }
+  }
+
+  static final class PicksAClock extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Clocks.FROZEN.getAsLong();
+    }
+  }
+
+  static final class Sums extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = RANKS.values().stream().mapToInt(rank -> rank).sum();
+    }
+  }
+
+  static final class SortsByLength extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = sortedWithAComparator();
+    }
+  }
+
+  static final class SeedsLater extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = seededLater();
+    }
+  }
+
+  /** An analysis of bytecode sees these calls, where it cannot follow a function in a field. */
+  @TestFactory
+  Stream<DynamicTest> alsoIfTheMachineItselfMakesTheCall() {
+    return DynamicTest.stream(
+        Stream.<Supplier<Machine<Object>>>of(DoesNotThrow::new, DoesNotLog::new, ReadsAConstant::new, PicksAClock::new, Sums::new, SortsByLength::new, SeedsLater::new),
+        machine -> machine.get().getClass().getSimpleName(),
+        machine -> assertPasses(between(() -> new Greeter("look"), machine).run(OPTIONS)));
   }
 
   private static volatile long lastCalled;
