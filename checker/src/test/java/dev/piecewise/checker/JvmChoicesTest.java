@@ -1,6 +1,5 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.machine.Machine;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import java.security.SecureRandom;
 import java.time.LocalDate;
@@ -251,9 +251,11 @@ class JvmChoicesTest {
     Check check =
         Check.named("test")
             .of(Fixtures.bob(Idle::new))
-            .refines(Piece.model("moody").bind(_ -> new Moody(), Fixtures.BOB).start(Fixtures.BOB.at(1)))
+            .refines(
+                Piece.model("moody").bind(_ -> new Moody(), Fixtures.BOB).start(Fixtures.BOB.at(1)))
             .within(Fixtures.alice(() -> new Fixtures.Greeter("look")));
-    assertThat(Fixtures.violationOf(check).promise()).contains("Moody.receive calls System.nanoTime");
+    assertThat(Fixtures.violationOf(check).promise())
+        .contains("Moody.receive calls System.nanoTime");
   }
 
   /** Only a rare message reads its constant. */

@@ -1,7 +1,5 @@
 package dev.piecewise.checker;
 
-import java.util.function.Supplier;
-import dev.piecewise.machine.Machine;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
 import static dev.piecewise.checker.Fixtures.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import dev.piecewise.checker.SetOrderTest.Looker;
 import dev.piecewise.checker.drive.Driver;
 import dev.piecewise.checker.drive.Library;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -37,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -336,7 +336,14 @@ class OrdinaryCodeTest {
   @TestFactory
   Stream<DynamicTest> alsoIfTheMachineItselfMakesTheCall() {
     return DynamicTest.stream(
-        Stream.<Supplier<Machine<Object>>>of(DoesNotThrow::new, DoesNotLog::new, ReadsAConstant::new, PicksAClock::new, Sums::new, SortsByLength::new, SeedsLater::new),
+        Stream.<Supplier<Machine<Object>>>of(
+            DoesNotThrow::new,
+            DoesNotLog::new,
+            ReadsAConstant::new,
+            PicksAClock::new,
+            Sums::new,
+            SortsByLength::new,
+            SeedsLater::new),
         machine -> machine.get().getClass().getSimpleName(),
         machine -> assertPasses(between(() -> new Greeter("look"), machine).run(OPTIONS)));
   }
