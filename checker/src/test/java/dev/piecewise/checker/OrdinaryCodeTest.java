@@ -9,6 +9,7 @@ import dev.piecewise.checker.SetOrderTest.Looker;
 import dev.piecewise.checker.drive.Driver;
 import dev.piecewise.checker.drive.Library;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -35,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -180,7 +182,7 @@ class OrdinaryCodeTest {
   @SuppressWarnings("ObjectToString")
   static Object logsIfEmpty() {
     if (WORDS.isEmpty()) {
-      LOG.warning("no words for " + new Object());
+      LOG.warning("no words for " + new OtherJvmTest.Token());
     }
     return 1;
   }
@@ -279,6 +281,71 @@ class OrdinaryCodeTest {
   @TestFactory
   Stream<DynamicTest> soMayALibrary() {
     return DynamicTest.stream(harmless(), code -> assertPasses(inALibrary(code).run(OPTIONS)));
+  }
+
+  static final class DoesNotThrow extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = require(new Names(Set.of("ann", "bob")), true);
+    }
+  }
+
+  static final class DoesNotLog extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = logsIfEmpty();
+    }
+  }
+
+  static final class ReadsAConstant extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Tokens.LENGTH;
+    }
+  }
+
+  static final class PicksAClock extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = Clocks.FROZEN.getAsLong();
+    }
+  }
+
+  static final class Sums extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = RANKS.values().stream().mapToInt(rank -> rank).sum();
+    }
+  }
+
+  static final class SortsByLength extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = sortedWithAComparator();
+    }
+  }
+
+  static final class SeedsLater extends Looker {
+    @Override
+    public void receive(Object message, Context context) {
+      seen = seededLater();
+    }
+  }
+
+  /** An analysis of bytecode sees these calls, where it cannot follow a function in a field. */
+  @TestFactory
+  Stream<DynamicTest> alsoIfTheMachineItselfMakesTheCall() {
+    return DynamicTest.stream(
+        Stream.<Supplier<Machine<Object>>>of(
+            DoesNotThrow::new,
+            DoesNotLog::new,
+            ReadsAConstant::new,
+            PicksAClock::new,
+            Sums::new,
+            SortsByLength::new,
+            SeedsLater::new),
+        machine -> machine.get().getClass().getSimpleName(),
+        machine -> assertPasses(between(() -> new Greeter("look"), machine).run(OPTIONS)));
   }
 
   private static volatile long lastCalled;
