@@ -76,7 +76,7 @@ Before disk marks, two nodes could outvote it by their clocks. Now a node whose 
 
 ## Review
 
-An independent review found four holes by reading.
+An independent review found four holes by reading, and showed the first three on real processes. Its scripts for those now pass.
 
 | Hole | Cure |
 |---|---|

@@ -82,6 +82,33 @@ class CopiedClusterTest {
     }
   }
 
+  @Test
+  void aCopyWithMostNodesAtNewAddressesDoesNotTakeTheWitnessOfAnOriginalThatIsDown()
+      throws Exception {
+    int port = Ports.freeFor(5);
+    List<Member> members =
+        IntStream.range(0, 5).mapToObj(id -> Ports.member(id, port, false)).toList();
+    var saved = new ClusterConfig("books", 1, members.subList(0, 3), null);
+    var moved = saved.withNodes(List.of(members.get(3), members.get(4), members.get(2)));
+    try (var live = new SeparateNodes(dir, saved);
+        var drill = new SeparateNodes(copies, moved)) {
+      saved.ids().forEach(live::found);
+      for (int node : saved.ids()) {
+        live.start(node);
+      }
+      live.awaitAllUp();
+      live.killAll();
+      for (int node : saved.ids()) {
+        DurabilityTest.copy(live.data(node), drill.data(node));
+        drill.start(node);
+      }
+      drill.await("the copy answers", () -> ClusterSnapshot.of(moved).reports().size() == 3);
+
+      Verb.run("recover", "--connect", moved.node(0).client(), "--accept-data-loss")
+          .isRefused("most nodes are at new addresses");
+    }
+  }
+
   /** B191. */
   @Test
   void noSubcommandReachesTheOriginalThroughACopyOfItsFolder() throws Exception {
