@@ -18,7 +18,7 @@ public interface Admission {
         }
 
         @Override
-        public Verdict judge(int peer, Bytes credentials) {
+        public Verdict judge(int peer, Bytes credentials, boolean dialled) {
           return new Admitted();
         }
       };
@@ -38,6 +38,10 @@ public interface Admission {
   /** At most {@link #MOST_BYTES}. */
   Bytes credentialsFor(int peer);
 
-  /** Asked again whenever either side calls {@link Network#reviewPeers}. */
-  Verdict judge(int peer, Bytes credentials);
+  /**
+   * Asked again whenever either side calls {@link Network#reviewPeers}.
+   *
+   * @param dialled whether this node has made the connection
+   */
+  Verdict judge(int peer, Bytes credentials, boolean dialled);
 }

@@ -146,8 +146,8 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  Admission.Verdict judge(Hello hello) {
-    return admission.judge(hello.from(), hello.credentials());
+  Admission.Verdict judge(Hello hello, boolean dialled) {
+    return admission.judge(hello.from(), hello.credentials(), dialled);
   }
 
   void track(PeerConnection connection, Channel channel) {

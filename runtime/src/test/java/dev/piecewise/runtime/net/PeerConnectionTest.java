@@ -62,7 +62,7 @@ class PeerConnectionTest implements Network.Listener {
           }
 
           @Override
-          public Verdict judge(int peer, Bytes credentials) {
+          public Verdict judge(int peer, Bytes credentials, boolean dialled) {
             return credentials.equals(password) ? new Admitted() : new Refused("it differs", true);
           }
         });

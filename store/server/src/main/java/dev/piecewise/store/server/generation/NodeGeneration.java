@@ -140,7 +140,7 @@ public final class NodeGeneration implements Admission {
   }
 
   @Override
-  public Verdict judge(int peer, Bytes credentials) {
+  public Verdict judge(int peer, Bytes credentials, boolean dialled) {
     Credentials theirs = Credentials.decode(credentials).orElse(null);
     if (theirs == null) {
       return new Refused("its credentials are unreadable", false);
@@ -148,7 +148,8 @@ public final class NodeGeneration implements Admission {
       return new Refused(
           "it has most nodes at other addresses, so it is taken for a copy of this cluster", false);
     }
-    boolean isKnown = membership.knows(peer, theirs.address());
+    // Two descriptions may spell one address in different ways.
+    boolean isKnown = dialled || membership.knows(peer, theirs.address());
     change(before -> before.meet(theirs.state(), isKnown));
     if (state.yieldsTo(theirs.state())) {
       yieldTo(theirs);

@@ -27,7 +27,7 @@ class NodeGenerationTest implements NodeGeneration.Listener {
 
   @Test
   void aCopyIsRefusedUnansweredThoughItHasTheSameGeneration() throws IOException {
-    assertThat(start(3, LIVE).judge(1, start(1, COPY).credentialsFor(3)))
+    assertThat(start(3, LIVE).judge(1, start(1, COPY).credentialsFor(3), false))
         .matches(it -> it instanceof Admission.Refused refused && !refused.answered());
   }
 
@@ -35,7 +35,7 @@ class NodeGenerationTest implements NodeGeneration.Listener {
   void aNodeThatHasMovedAloneIsAdmitted() throws IOException {
     NodeGeneration moved = start(1, Map.of(0, "a:1", 1, "y:1", 2, "c:1"));
 
-    assertThat(start(3, LIVE).judge(1, moved.credentialsFor(3)))
+    assertThat(start(3, LIVE).judge(1, moved.credentialsFor(3), false))
         .isEqualTo(new Admission.Admitted());
   }
 
@@ -45,7 +45,7 @@ class NodeGenerationTest implements NodeGeneration.Listener {
     copy.noteTopology(topologyOf(COPY));
     NodeGeneration live = start(3, LIVE);
 
-    assertThat(live.judge(1, copy.credentialsFor(3))).isInstanceOf(Admission.Refused.class);
+    assertThat(live.judge(1, copy.credentialsFor(3), false)).isInstanceOf(Admission.Refused.class);
 
     assertThat(live.state()).isEqualTo(GenerationState.FOUNDED);
     assertThat(events).isEmpty();
@@ -57,12 +57,19 @@ class NodeGenerationTest implements NodeGeneration.Listener {
     copy.noteTopology(topologyOf(COPY));
     var empty = new NodeGeneration(dir, false, 3, LIVE);
 
-    assertThat(empty.judge(1, copy.credentialsFor(3))).isInstanceOf(Admission.Refused.class);
+    assertThat(empty.judge(1, copy.credentialsFor(3), false)).isInstanceOf(Admission.Refused.class);
     assertThat(empty.state()).isEqualTo(GenerationState.EMPTY);
 
-    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3)))
+    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3), false))
         .isEqualTo(new Admission.Admitted());
     assertThat(empty.state()).isEqualTo(GenerationState.FOUNDED);
+  }
+
+  @Test
+  void anEmptyNodeFollowsAPeerThatItHasDialledHoweverThatSpellsItsAddress() throws IOException {
+    var empty = new NodeGeneration(dir, false, 3, Map.of(0, "alias:1", 3, "d:1"));
+
+    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3), true)).isEqualTo(new Admission.Admitted());
   }
 
   @Test
@@ -74,7 +81,7 @@ class NodeGenerationTest implements NodeGeneration.Listener {
     assertThat(late.state().isSuperseded()).isTrue();
     assertThat(late.state().stores()).isEqualTo(Stores.CURRENT);
 
-    assertThat(late.judge(1, recovered(start(1, LIVE)).credentialsFor(3)))
+    assertThat(late.judge(1, recovered(start(1, LIVE)).credentialsFor(3), false))
         .isInstanceOf(Admission.Refused.class);
 
     assertThat(events).containsExactly("restart", "restart");
@@ -91,7 +98,7 @@ class NodeGenerationTest implements NodeGeneration.Listener {
     survivor.noteTopology(topologyOf(withAnother));
     NodeGeneration late = start(3, LIVE);
 
-    late.judge(1, survivor.credentialsFor(3));
+    late.judge(1, survivor.credentialsFor(3), false);
 
     assertThat(events).endsWith("unknown");
     assertThat(late.state().stores()).isEqualTo(Stores.CURRENT);
