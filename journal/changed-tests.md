@@ -685,6 +685,7 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | `old-disks-take-a-shard-back` and `sole-member-counts-an-old-support` also switch marks off | Marks stop their runs first. The rules that they remove still matter for a disk that is newer than the record |
 | `two-nodes-may-stay-silent` and `sole-member-ignores-a-silent-node` are deleted | [Their code has gone](disk-marks.md#what-went) |
 | The known issues B19, B23, B26, B73 and B135 are deleted, with what only they used of `lib/` | The scripts of B19, B26 and B73 pass. B23's finds that the shard refuses, and B135's can no longer make a node absent. `GrownClusterTest`, `OldDisksTest` and `OldDeathsTest` have the scenes |
+| `VerbsTest` expects `witness` and `permanent_ids` among the fields of `status` | It still demands the exact list |
 | `DamageTest.twoDamagedLogs…` demands a wait and runs `recover` after it puts the mended log back | The node had run on another log in between, so that was an old disk serving unattended. It still demands the write |
 | `DamageTest.recoverTakesTheTopology…` first sets the witness to none | With one, the cluster now mends itself, which a new case demands |
 | The schedules `freshness-for-any-start` and `host-erases-on-any-chart` hold and cut `MarkOnRecord`, and the second holds a read of the witness | Those now carry the proof of freshness, and the topology. Each ends in the violation that it ended in before |

@@ -47,6 +47,13 @@ A disk that is behind does not adopt the witness's topology, and lists nothing u
 - **A monitor that had gone blind.** A node that was not yet logged reported itself unsure, so the promise about a sure node was never tested then. The schedule of `freshness-for-any-start` showed it. The heartbeat now says the two apart.
 - **A wrong monitor.** It demanded that a disk have a mark which reached the witness only after the node had restarted and compared. That is the first limit.
 
+An independent review then found four more by reading:
+
+- **That excuse was too wide.** An erased disk refills while the directory is down, and a snapshot from then passed every later record. A bound by the clock would have cost replicas after a wrong clock. Now a mark names its disk, and only other disks' marks are excused.
+- **`up` claimed a blank witness** for snapshots from before the upgrade, if the cluster had since left its first witness and erased it. The cluster's folder now remembers that it has had one.
+- **A former witness is not told of its successor** after a second change or a `recover`. A write across generations is what a recovered copy must never make to the live witness, so the guide now says to erase it.
+- **The latest disks do not always cure.** If the directory has logged a start on old disks, the latest ones lack that start, and need `recover` too. A node cannot know that the start confirmed nothing. `status` now says so.
+
 Eleven planted bugs have stored traces. These are the runs that `placement.old-disks` needed, with seed 1:
 
 | Bug | Runs | Bug | Runs |

@@ -173,13 +173,18 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
     if (config.founding() == null || folders.isEmpty()) {
       return;
     }
-    if (folders.stream().noneMatch(WitnessLocation::isStoredIn)) {
+    // Outside the data folders, which may all go back to before the upgrade.
+    Path hadWitness = path.resolve("had-witness");
+    if (Files.notExists(hadWitness) && folders.stream().noneMatch(WitnessLocation::isStoredIn)) {
       Folders.occupy(witness());
       try {
         claimWitness(config);
       } catch (WitnessTaken _) {
         // It has records, so these folders are a backup.
       }
+    }
+    if (Files.notExists(hadWitness)) {
+      Folders.write(hadWitness, new byte[0]);
     }
     for (Path data : starting.stream().map(this::data).toList()) {
       if (folders.contains(data) && !WitnessLocation.isStoredIn(data)) {

@@ -29,13 +29,14 @@ final class DiskMarks {
   private DiskMark durable;
 
   /** The node's agent has not yet written to a disk that {@code isEmpty}. */
-  DiskMarks(LocalReplicas localReplicas, long place, boolean isEmpty, Disk disk) {
+  DiskMarks(LocalReplicas localReplicas, long place, boolean isEmpty, Context context) {
+ Disk disk = context.disk();
     this.localReplicas = localReplicas;
     if (disk.get(DirectoryRows.MARKS) instanceof MarkHistory stored) {
       history = stored.at(place);
     } else if (isEmpty) {
       // Stored at once, or the topology that comes next would make this an unmarked disk.
-      history = MarkHistory.erased(place);
+      history = MarkHistory.erased(place, context.incarnation());
       disk.write(List.of(row()));
     } else {
       history = MarkHistory.unmarked(place);
@@ -75,7 +76,7 @@ final class DiskMarks {
     if (!covers(onRecord)) {
       context.mark("old disk found");
       changes.add(localReplicas.markRolledBack());
-      history = history.coveringUpTo(highest).as(Standing.OLD);
+      history = history.coveringUpTo(highest).foundOld();
     }
     if (verdict != DiskVerdict.OLD) {
       verdict = history.standing() == Standing.OLD ? DiskVerdict.OLD : DiskVerdict.CURRENT;
@@ -86,7 +87,7 @@ final class DiskMarks {
       long count = written == null ? 0 : written.count() + 1;
       changes.add(new Disk.Delete(DirectoryRows.UNUSED));
       write(
-          new DiskMark(context.self().node(), serial, context.incarnation(), count),
+          new DiskMark(context.self().node(), serial, context.incarnation(), count, history.disk()),
           changes,
           context);
     }
@@ -106,10 +107,7 @@ final class DiskMarks {
 
   /** The directory has logged this start, so the disk is now the node's own. */
   void onLogged() {
-    if (history.isErased()) {
-      history = history.coveringUpTo(written.serial() - 1);
-    }
-    history = history.as(Standing.ORIGINAL);
+    history = history.logged();
   }
 
   /** Writes the next mark, unless it is too early or the last is not durable. Returns which. */
@@ -118,8 +116,7 @@ final class DiskMarks {
       return false;
     }
     write(
-        new DiskMark(written.node(), written.serial(), written.start(), written.count() + 1),
-        new ArrayList<>(),
+        new DiskMark(written.node(), written.serial(), written.start(), written.count() + 1, written.disk()), new ArrayList<>(),
         context);
     return true;
   }

@@ -12,19 +12,21 @@ import java.util.List;
  * @param coversBelow marks with a lower serial are not compared: they are too old to be remembered,
  *     or the disk's replicas have been made lost for them
  * @param place the folder and the address at which the last mark was written
+ * @param disk see {@link DiskMark#disk}
+ * @param isErased whether it was found erased, and no start has been logged since. The marks of the disk before are then not compared. Its own are, or a snapshot from now would pass for ever
  */
-public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, Standing standing) {
+public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, Standing standing, long disk, boolean isErased) {
   /** A disk that was founded, or written by a release without marks. It is behind any mark. */
   static MarkHistory unmarked(long place) {
-    return new MarkHistory(List.of(), 0, place, Standing.ORIGINAL);
+    return new MarkHistory(List.of(), 0, place, Standing.ORIGINAL, 0, false);
   }
 
   /**
    * A disk that was new, or set aside as damaged. The loss of its marks says nothing about the
    * node's replicas, each of which knows whether it has lost its own disk.
    */
-  static MarkHistory erased(long place) {
-    return new MarkHistory(List.of(), ANY, place, Standing.REPLACED);
+  static MarkHistory erased(long place, long start) {
+    return new MarkHistory(List.of(), 0, place, Standing.REPLACED, start, true);
   }
 
   /** What has happened to the disk since the directory last logged a mark of it. */
@@ -36,7 +38,7 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
     OLD
   }
 
-  private static final long ANY = Long.MAX_VALUE;
+  
   private static final int MOST_STARTS = 16;
 
   public MarkHistory {
@@ -46,13 +48,12 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
   /** Whether the disk has been at this mark, or has no need to have been. */
   boolean covers(DiskMark recorded) {
     return recorded.serial() < coversBelow
-        || starts.stream()
+        || (isErased && recorded.disk() != disk)
+|| starts.stream()
             .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
   }
 
-  boolean isErased() {
-    return coversBelow == ANY;
-  }
+  
 
   long lastSerial() {
     return starts.isEmpty() ? 0 : starts.getLast().serial();
@@ -64,20 +65,26 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
     later.removeIf(own -> own.start() == mark.start());
     later.add(mark);
     long forgotten = later.size() > MOST_STARTS ? later.removeFirst().serial() + 1 : 0;
-    return new MarkHistory(later, Math.max(coversBelow, forgotten), place, standing);
+    return new MarkHistory(later, Math.max(coversBelow, forgotten), place, standing, disk, isErased);
   }
 
   MarkHistory coveringUpTo(long serial) {
     return new MarkHistory(
-        starts, isErased() ? serial + 1 : Math.max(coversBelow, serial + 1), place, standing);
+        starts, Math.max(coversBelow, serial + 1), place, standing, disk, isErased);
   }
 
   MarkHistory at(long present) {
     boolean wasCopied = present != place && standing == Standing.ORIGINAL;
-    return new MarkHistory(starts, coversBelow, present, wasCopied ? Standing.REPLACED : standing);
+    return new MarkHistory(starts, coversBelow, present, wasCopied ? Standing.REPLACED : standing, disk, isErased);
   }
 
-  MarkHistory as(Standing now) {
-    return new MarkHistory(starts, coversBelow, place, now);
+  MarkHistory foundOld() {
+    return new MarkHistory(starts, coversBelow, place, Standing.OLD, disk, isErased);
+  }
+
+  /** The directory has logged its last start, which has replaced every mark of an earlier disk. */
+  MarkHistory logged() {
+    long covered = isErased ? Math.max(coversBelow, lastSerial()) : coversBelow;
+    return new MarkHistory(starts, covered, place, Standing.ORIGINAL, disk, false);
   }
 }

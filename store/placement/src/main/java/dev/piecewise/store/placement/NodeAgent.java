@@ -170,7 +170,7 @@ public final class NodeAgent implements Machine<Object> {
     topologyTimelines = DirectoryRows.erasIn(rows);
     durable = topology.epoch();
     localReplicas.recover(context);
-    diskMarks = new DiskMarks(localReplicas, setting.place(), rows.isEmpty(), context.disk());
+    diskMarks = new DiskMarks(localReplicas, setting.place(), rows.isEmpty(), context);
     restartCheck = new RestartCheck(diskMarks, setting.seed().witness(), settings.directoryTicks());
     if (!topology.equals(Topology.NONE)) {
       settle(context);

@@ -148,6 +148,24 @@ class RestartCheckTest {
     assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
   }
 
+  /** Its replicas may refill while the directory is down, long before its start is logged. */
+  @Test
+  void aSnapshotOfAnErasedDiskIsBehindTheMarksThatItMadeLater() {
+    node.restartOn(Map.of());
+    hearWitness(FOUNDING);
+    Map<Bytes, Object> unlogged = node.snapshot();
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    node.restart();
+    hearDirectory(Optional.empty());
+    Optional<DiskMark> later = node.reported();
+
+    node.restartOn(unlogged);
+    hearDirectory(later);
+    hearDirectory(node.reported());
+    assertLostAndThenListed();
+  }
+
   @Test
   void aWitnessThatLagsByManyStartsFindsNothingWrong() {
     Optional<DiskMark> logged = Optional.of(recorded);

@@ -32,9 +32,7 @@ class VerbsTest {
               "shards",
               "directory_leader",
               "directory_replicas",
-              "directory_state",
-              "in_doubt",
-              "orphaned");
+              "directory_state", "witness", "in_doubt", "orphaned", "permanent_ids");
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()

@@ -7,5 +7,11 @@ package dev.piecewise.store.contracts.placement;
  * @param serial counts the node's starts. It is above that of every start that was on record
  * @param start the random name of that start
  * @param count rises about once a second while that start lasts
+ * @param disk names the start that last found the node's disk erased, or is 0 if none did
  */
-public record DiskMark(int node, long serial, long start, long count) {}
+public record DiskMark(int node, long serial, long start, long count, long disk) {
+  /** A mark of a disk that was never erased. */
+  public DiskMark(int node, long serial, long start, long count) {
+    this(node, serial, start, count, 0);
+  }
+}

@@ -154,7 +154,7 @@ public final class OldDiskMonitor implements Monitor {
           node(to.node()).isWarned = true;
       case Event.Sent(Ref<?> to, ReplicaLifecycle.RollbackStored(int group), _)
           when group == shard ->
-          node(to.node()).forgiven = node(to.node()).shownBefore;
+          node(to.node()).forgiven = Math.max(node(to.node()).forgiven, node(to.node()).shownBefore);
       case Event.Sent(Ref<?> to, ReplicaLifecycle.ListedInTopology _, _) ->
           onListed(node(to.node()), isWatched(to));
       default -> {}
@@ -168,8 +168,11 @@ public final class OldDiskMonitor implements Monitor {
     node.toldBefore = told;
     node.epoch = Topology.NONE.epoch();
     node.hasGoneBack |= crash == Crash.OLDER_DISK;
-    node.isErased |= crash == Crash.EMPTY_DISK;
-    node.forgiven = crash == Crash.EMPTY_DISK ? Long.MAX_VALUE : node.forgiven;
+    if (crash == Crash.EMPTY_DISK) {
+      // A snapshot from just after one erasure cannot tell a later one from an earlier one.
+      node.forgiven = node.isErased ? Long.MAX_VALUE : Math.max(node.forgiven, node.shown);
+      node.isErased = true;
+    }
     node.hasHeardTheDirectory = false;
     node.isWarned = false;
     node.isOnRecord = false;

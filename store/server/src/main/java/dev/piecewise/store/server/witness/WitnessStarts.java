@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 record WitnessStarts(WitnessFolder folder, long generation) {
   private static final Pattern NAME =
-      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{8})" + "-([0-9a-f]{16})".repeat(4) + "\\.start");
+      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{8})" + "-([0-9a-f]{16})".repeat(5) + "\\.start");
 
   void add(DiskMark mark) throws IOException {
     try (var file = FileChannel.open(fileOf(mark), CREATE, WRITE)) {
@@ -64,20 +64,19 @@ record WitnessStarts(WitnessFolder folder, long generation) {
         HexFormat.fromHexDigits(name.group(2)),
         HexFormat.fromHexDigitsToLong(name.group(3)),
         HexFormat.fromHexDigitsToLong(name.group(4)),
-        HexFormat.fromHexDigitsToLong(name.group(5)));
+        HexFormat.fromHexDigitsToLong(name.group(5)), HexFormat.fromHexDigitsToLong(name.group(7)));
   }
 
   private Path fileOf(DiskMark mark) {
     return folder
         .path()
         .resolve(
-            "%s-%08x-%016x-%016x-%016x-%016x.start"
+            "%s-%08x-%016x-%016x-%016x-%016x-%016x.start"
                 .formatted(
                     folder.founding(),
                     mark.node(),
                     mark.serial(),
                     mark.start(),
-                    mark.count(),
-                    generation));
+                    mark.count(), generation, mark.disk()));
   }
 }
