@@ -162,8 +162,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
       return "Start every node, and bring the witness back if the cluster has one. Or, if no disk"
           + " has gone back to a snapshot, run `resume`.";
     } else if (logsLost && causes.containsKey(OLD_DISK)) {
-      return ("Start %s on the latest disk again. If that is gone, or the shard still waits, start every other node and run"
-              + " `recover --accept-data-loss`, which names the slots that have lost writes.")
+      return ("Start %s on the latest disk again. If that is gone, or the shard still waits, start"
+              + " every other node and run `recover --accept-data-loss`, which names the slots"
+              + " that have lost writes.")
           .formatted(name(causes.get(OLD_DISK)));
     } else if (logsLost && causes.containsKey(COPIED_LOG)) {
       return ("A copy may be out of date, and its original may still run. Start %s on the original"

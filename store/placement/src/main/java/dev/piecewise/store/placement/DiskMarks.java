@@ -30,7 +30,7 @@ final class DiskMarks {
 
   /** The node's agent has not yet written to a disk that {@code isEmpty}. */
   DiskMarks(LocalReplicas localReplicas, long place, boolean isEmpty, Context context) {
- Disk disk = context.disk();
+    Disk disk = context.disk();
     this.localReplicas = localReplicas;
     if (disk.get(DirectoryRows.MARKS) instanceof MarkHistory stored) {
       history = stored.at(place);
@@ -116,7 +116,9 @@ final class DiskMarks {
       return false;
     }
     write(
-        new DiskMark(written.node(), written.serial(), written.start(), written.count() + 1, written.disk()), new ArrayList<>(),
+        new DiskMark(
+            written.node(), written.serial(), written.start(), written.count() + 1, written.disk()),
+        new ArrayList<>(),
         context);
     return true;
   }

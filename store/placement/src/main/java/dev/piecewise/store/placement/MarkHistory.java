@@ -13,9 +13,16 @@ import java.util.List;
  *     or the disk's replicas have been made lost for them
  * @param place the folder and the address at which the last mark was written
  * @param disk see {@link DiskMark#disk}
- * @param isErased whether it was found erased, and no start has been logged since. The marks of the disk before are then not compared. Its own are, or a snapshot from now would pass for ever
+ * @param isErased whether it was found erased, and no start has been logged since. The marks of the
+ *     disk before are then not compared. Its own are, or a snapshot from now would pass for ever
  */
-public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, Standing standing, long disk, boolean isErased) {
+public record MarkHistory(
+    List<DiskMark> starts,
+    long coversBelow,
+    long place,
+    Standing standing,
+    long disk,
+    boolean isErased) {
   /** A disk that was founded, or written by a release without marks. It is behind any mark. */
   static MarkHistory unmarked(long place) {
     return new MarkHistory(List.of(), 0, place, Standing.ORIGINAL, 0, false);
@@ -38,7 +45,6 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
     OLD
   }
 
-  
   private static final int MOST_STARTS = 16;
 
   public MarkHistory {
@@ -49,11 +55,9 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
   boolean covers(DiskMark recorded) {
     return recorded.serial() < coversBelow
         || (isErased && recorded.disk() != disk)
-|| starts.stream()
+        || starts.stream()
             .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
   }
-
-  
 
   long lastSerial() {
     return starts.isEmpty() ? 0 : starts.getLast().serial();
@@ -65,7 +69,8 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
     later.removeIf(own -> own.start() == mark.start());
     later.add(mark);
     long forgotten = later.size() > MOST_STARTS ? later.removeFirst().serial() + 1 : 0;
-    return new MarkHistory(later, Math.max(coversBelow, forgotten), place, standing, disk, isErased);
+    return new MarkHistory(
+        later, Math.max(coversBelow, forgotten), place, standing, disk, isErased);
   }
 
   MarkHistory coveringUpTo(long serial) {
@@ -75,7 +80,8 @@ public record MarkHistory(List<DiskMark> starts, long coversBelow, long place, S
 
   MarkHistory at(long present) {
     boolean wasCopied = present != place && standing == Standing.ORIGINAL;
-    return new MarkHistory(starts, coversBelow, present, wasCopied ? Standing.REPLACED : standing, disk, isErased);
+    return new MarkHistory(
+        starts, coversBelow, present, wasCopied ? Standing.REPLACED : standing, disk, isErased);
   }
 
   MarkHistory foundOld() {

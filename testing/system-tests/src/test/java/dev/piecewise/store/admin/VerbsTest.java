@@ -32,7 +32,11 @@ class VerbsTest {
               "shards",
               "directory_leader",
               "directory_replicas",
-              "directory_state", "witness", "in_doubt", "orphaned", "permanent_ids");
+              "directory_state",
+              "witness",
+              "in_doubt",
+              "orphaned",
+              "permanent_ids");
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()

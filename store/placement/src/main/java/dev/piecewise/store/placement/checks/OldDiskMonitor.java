@@ -154,7 +154,8 @@ public final class OldDiskMonitor implements Monitor {
           node(to.node()).isWarned = true;
       case Event.Sent(Ref<?> to, ReplicaLifecycle.RollbackStored(int group), _)
           when group == shard ->
-          node(to.node()).forgiven = Math.max(node(to.node()).forgiven, node(to.node()).shownBefore);
+          node(to.node()).forgiven =
+              Math.max(node(to.node()).forgiven, node(to.node()).shownBefore);
       case Event.Sent(Ref<?> to, ReplicaLifecycle.ListedInTopology _, _) ->
           onListed(node(to.node()), isWatched(to));
       default -> {}

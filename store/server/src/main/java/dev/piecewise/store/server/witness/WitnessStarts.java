@@ -64,7 +64,8 @@ record WitnessStarts(WitnessFolder folder, long generation) {
         HexFormat.fromHexDigits(name.group(2)),
         HexFormat.fromHexDigitsToLong(name.group(3)),
         HexFormat.fromHexDigitsToLong(name.group(4)),
-        HexFormat.fromHexDigitsToLong(name.group(5)), HexFormat.fromHexDigitsToLong(name.group(7)));
+        HexFormat.fromHexDigitsToLong(name.group(5)),
+        HexFormat.fromHexDigitsToLong(name.group(7)));
   }
 
   private Path fileOf(DiskMark mark) {
@@ -77,6 +78,8 @@ record WitnessStarts(WitnessFolder folder, long generation) {
                     mark.node(),
                     mark.serial(),
                     mark.start(),
-                    mark.count(), generation, mark.disk()));
+                    mark.count(),
+                    generation,
+                    mark.disk()));
   }
 }
