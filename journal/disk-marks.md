@@ -49,7 +49,7 @@ A disk that is behind does not adopt the witness's topology, and lists nothing u
 
 An independent review then found four more by reading:
 
-- **That excuse was too wide.** An erased disk refills while the directory is down, and a snapshot from then passed every later record. A bound by the clock would have cost replicas after a wrong clock. Now a mark names its disk, and only other disks' marks are excused.
+- **That excuse was too wide.** An erased disk refills while the directory is down, and a snapshot from then passed every later record. A bound by the clock would have cost replicas after a wrong clock. Now a mark names its disk, and only other disks' marks are excused. A unit test covers that. With the mistake planted again, 61,301 runs of `placement.old-disks.erased-too` did not find it.
 - **`up` claimed a blank witness** for snapshots from before the upgrade, if the cluster had since left its first witness and erased it. The cluster's folder now remembers that it has had one.
 - **A former witness is not told of its successor** after a second change or a `recover`. A write across generations is what a recovered copy must never make to the live witness, so the guide now says to erase it.
 - **The latest disks do not always cure.** If the directory has logged a start on old disks, the latest ones lack that start, and need `recover` too. A node cannot know that the start confirmed nothing. `status` now says so.
