@@ -156,7 +156,8 @@ final class PeerConnection extends ByteToMessageDecoder {
       throw new CorruptedFrameException("it is node " + hello.from() + ", not " + peer.node());
     }
     theirs = hello;
-    if (network.judge(hello, dialled) instanceof Admission.Refused(String reason, boolean answered)) {
+    if (network.judge(hello, dialled)
+        instanceof Admission.Refused(String reason, boolean answered)) {
       if (answered) {
         introduce(hello.from());
       }

@@ -69,7 +69,8 @@ class NodeGenerationTest implements NodeGeneration.Listener {
   void anEmptyNodeFollowsAPeerThatItHasDialledHoweverThatSpellsItsAddress() throws IOException {
     var empty = new NodeGeneration(dir, false, 3, Map.of(0, "alias:1", 3, "d:1"));
 
-    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3), true)).isEqualTo(new Admission.Admitted());
+    assertThat(empty.judge(0, start(0, LIVE).credentialsFor(3), true))
+        .isEqualTo(new Admission.Admitted());
   }
 
   @Test
