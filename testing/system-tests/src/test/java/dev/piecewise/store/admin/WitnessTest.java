@@ -73,6 +73,28 @@ class WitnessTest {
   }
 
   @Test
+  void aWitnessFromBeforeARecoveryIsNotNamedAgainUntilItIsErased() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("cluster"), 3, 1)) {
+      Path earlier = dir.resolve("earlier");
+      cluster.killAll();
+      DurabilityTest.copy(cluster.witness(), earlier);
+      Folders.erase(cluster.data(0));
+      Folders.erase(cluster.data(1));
+      ALL.forEach(cluster::start);
+      cluster.run("recover", "--accept-data-loss").succeeds();
+      cluster.awaitHealthy();
+
+      Files.move(cluster.witness(), dir.resolve("later"));
+      Files.move(earlier, cluster.witness());
+      cluster.run("witness", cluster.witness()).isRefused("of another generation");
+
+      Folders.erase(cluster.witness());
+      cluster.run("witness", cluster.witness()).succeeds();
+      cluster.await("it is back", it -> it.witness().state() == WitnessStatus.State.OK);
+    }
+  }
+
+  @Test
   void withoutAWitnessEachRestartOfAllWaitsForResumeUntilOneIsNamed() throws Exception {
     int port = Ports.freeFor(ALL.size());
     var members = ALL.stream().map(id -> Ports.member(id, port, false)).toList();

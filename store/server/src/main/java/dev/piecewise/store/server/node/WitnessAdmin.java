@@ -60,7 +60,7 @@ public final class WitnessAdmin {
           .thenCompose(
               agent -> use(location, folder -> reserve(folder, location.equals(agent.witness()))));
     } else if (step.equals("CHECK") && words.size() == 2) {
-      return use(words.getLast(), WitnessFolder::latestName);
+      return use(words.getLast(), this::check);
     } else if (step.equals("RESUME") && words.size() == 3) {
       return resume(
           new DirectoryProtocol.Resume(Long.parseLong(words.get(1)), Long.parseLong(words.get(2))));
@@ -94,6 +94,14 @@ public final class WitnessAdmin {
   private Void reserve(WitnessFolder folder, boolean isPresentWitness) throws IOException {
     if (!isPresentWitness || !folder.isClaimed()) {
       folder.reserve(generation.state().current().id());
+    }
+    return null;
+  }
+
+  /** Naming the present witness again changes nothing, so it must be one that the cluster can use. */
+  private Void check(WitnessFolder folder) throws IOException {
+    if (folder.latestName().generation() != generation.state().current().id()) {
+      throw new IOException(folder.path() + " is of another generation");
     }
     return null;
   }
