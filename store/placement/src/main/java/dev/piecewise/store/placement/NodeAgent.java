@@ -1,5 +1,7 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.machine.Blueprint;
+import java.util.function.IntFunction;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -124,6 +126,11 @@ public final class NodeAgent implements Machine<Object> {
   public NodeAgent(Setting setting, PlacementSettings settings) {
     this.setting = setting;
     this.settings = settings;
+  }
+
+  /** Takes the setting anew at each start. */
+  public static Blueprint blueprint(IntFunction<Setting> settingOfNode, PlacementSettings settings) {
+    return new Blueprint(INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings));
   }
 
   /** The disk of a node's host in a new cluster. */

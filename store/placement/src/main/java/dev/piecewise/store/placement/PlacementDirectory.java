@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -62,8 +63,12 @@ public final class PlacementDirectory implements Machine<Object> {
     return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
   }
 
-  @Override
-  public void receive(Object message, Context context) {
+  public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
+return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
+}
+
+@Override
+public void receive(Object message, Context context) {
     switch (message) {
       case Table.Reply reply -> hearTable(reply, context);
       case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -20,6 +21,10 @@ public final class ReplicaSupervisor implements Machine<Object> {
   public static final List<Interface<?>> INTERFACES = List.of(ReplicaLifecycle.TENANT, Log.OWNER);
 
   private boolean leaving;
+
+public static Blueprint blueprint() {
+return new Blueprint(INTERFACES, _ -> new ReplicaSupervisor());
+}
 
   /** Each is created before the one that speaks to it first. */
   @Override

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement.checks;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
@@ -91,10 +92,7 @@ final class AutoSplitterCheck {
         .of(
             Piece.real("splitter")
                 .bind(
-                    _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1)),
-                    Placement.WATCHER,
-                    Resharding.DIRECTOR,
-                    Placement.CLIENT)
+                    new Blueprint(AutoSplitter.INTERFACES, _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1))))
                 .start(Placement.WATCHER.at(NODE)))
         .within(node)
         .faults(Faults.lossy())

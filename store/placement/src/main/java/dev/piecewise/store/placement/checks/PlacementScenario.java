@@ -115,7 +115,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
     Piece piece =
         hosts(patience, readers)
-            .bind(_ -> new ReplicaSupervisor(), ReplicaLifecycle.TENANT, Log.OWNER);
+            .bind(ReplicaSupervisor.blueprint());
     for (int node : nodes()) {
       piece = piece.reserve(DirectoryProtocol.directoryAt(node), Map.of());
     }
@@ -128,17 +128,9 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
     Piece piece =
         Piece.real("placement")
             .bind(
-                self -> new NodeAgent(setting(self.node(), readers.apply(self.node())), settings),
-                Placement.DESK,
-                DirectoryProtocol.HOST,
-                ReplicaLifecycle.LANDLORD,
-                Witness.CLIENT)
+                NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
             .bind(
-                _ -> new PlacementDirectory(founding, settings),
-                DirectoryProtocol.DIRECTORY,
-                Resharding.DIRECTOR,
-                Table.CLIENT,
-                Witness.WRITER);
+                PlacementDirectory.blueprint(founding, settings));
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()

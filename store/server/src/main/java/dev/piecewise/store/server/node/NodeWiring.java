@@ -157,17 +157,11 @@ public final class NodeWiring {
                 .countingMail(
                     memory.shards,
                     mail -> mail instanceof Shard.Voted voted ? voted.vote().resultBytes() : 0),
-            bind(
-                    NodeAgent.INTERFACES,
-                    _ -> new NodeAgent(hostSetting(place.getAsLong(), tables.get()), placement))
+            MachineBinding.of(NodeAgent.blueprint(_ -> hostSetting(place.getAsLong(), tables.get()), placement))
                 .storing(StorageKind.SHARED_LOG),
             bind(List.of(Witness.STORE), _ -> witnessStore.get()),
-            bind(ReplicaSupervisor.INTERFACES, _ -> new ReplicaSupervisor()).placedWith("shard"),
-            bind(
-                    PlacementDirectory.INTERFACES,
-                    _ ->
-                        new PlacementDirectory(
-                            config.foundingChart().withFoundingWitness(witness), placement))
+            MachineBinding.of(ReplicaSupervisor.blueprint()).placedWith("shard"),
+            MachineBinding.of(PlacementDirectory.blueprint(config.foundingChart().withFoundingWitness(witness), placement))
                 .placedWith("shard"),
             bind(
                 AutoSplitter.INTERFACES,
