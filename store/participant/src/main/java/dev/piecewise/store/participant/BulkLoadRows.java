@@ -22,6 +22,6 @@ public final class BulkLoadRows {
 
   /** For the shard as a whole, given how many keys it has. */
   public static void ofCount(long keys, BiConsumer<Bytes, ShardRow> rows) {
-    rows.accept(RowKeys.CENSUS, new ShardRow.KeyCount(keys, 0));
+    rows.accept(RowKeys.KEY_COUNT, new ShardRow.KeyCount(keys, 0));
   }
 }

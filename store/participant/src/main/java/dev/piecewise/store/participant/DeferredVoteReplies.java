@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * When the votes of the tickets that hold keys are told.
+ * When the votes of the requests that hold keys are told.
  *
  * <p>An attempt cannot have committed while its vote is untold, so a read goes before it. A read
  * waits only for the votes that are told. Meanwhile later votes are cast and logged as ever, but
@@ -19,13 +20,13 @@ import java.util.List;
  * is logged: a new leader takes every vote as told.
  */
 final class DeferredVoteReplies {
-  private record Untold(PendingRequest ticket, Shard.Voted vote, long write) {}
+  private record UnsentReply(PendingRequest request, Shard.Voted vote, long write) {}
 
   private final WritePipeline writePipeline;
   private final LockManager lockManager;
   private final VerifiedRecoveryPoints verifiedRecoveryPoints;
-  private final Deque<Untold> unlogged = new ArrayDeque<>();
-  private final List<Untold> heldBack = new ArrayList<>();
+  private final Deque<UnsentReply> unlogged = new ArrayDeque<>();
+  private final List<UnsentReply> heldBack = new ArrayList<>();
 
   /** Whether some that are held back may be free to go. */
   private boolean stirred;
@@ -41,16 +42,16 @@ final class DeferredVoteReplies {
 
   /** Takes a vote that the next write logs. */
   void add(PendingRequest pendingRequest, Shard.Voted vote, Context context) {
-    verifiedRecoveryPoints.expectFellowsOf(pendingRequest, context);
-    pendingRequest.told = false;
+    verifiedRecoveryPoints.expectPeersOf(pendingRequest, context);
+    pendingRequest.replySent = false;
     pendingRequest.patrols = 0;
-    unlogged.add(new Untold(pendingRequest, vote, writePipeline.nextWrite()));
+    unlogged.add(new UnsentReply(pendingRequest, vote, writePipeline.nextWrite()));
     writePipeline.hurry(vote.vote().resultBytes());
   }
 
   void written(long write, Context context) {
     while (!unlogged.isEmpty() && unlogged.getFirst().write() <= write) {
-      Untold logged = unlogged.removeFirst();
+      UnsentReply logged = unlogged.removeFirst();
       if (!tell(logged, context)) {
         context.mark("held a vote back");
         heldBack.add(logged);
@@ -60,31 +61,31 @@ final class DeferredVoteReplies {
 
   /** From now on reads wait for this holder, and its vote waits for none of them. */
   void disclose(PendingRequest holder) {
-    if (!holder.told) {
-      lockManager.noteTold(holder);
+    if (!holder.replySent) {
+      lockManager.noteReplySent(holder);
       stir();
     }
   }
 
   void discloseAll() {
-    heldBack.forEach(it -> disclose(it.ticket()));
-    unlogged.forEach(it -> disclose(it.ticket()));
+    heldBack.forEach(it -> disclose(it.request()));
+    unlogged.forEach(it -> disclose(it.request()));
   }
 
   /** A decided attempt is in no read's way. */
   void release(PendingRequest holder) {
-    stirred |= !holder.told && !heldBack.isEmpty();
-    holder.told = true;
+    stirred |= !holder.replySent && !heldBack.isEmpty();
+    holder.replySent = true;
   }
 
   void patrol(PendingRequest holder) {
-    if (holder.told && !holder.isOverdue()) {
+    if (holder.replySent && !holder.isOverdue()) {
       holder.patrols++;
       stirred |= holder.isOverdue() && !heldBack.isEmpty();
     }
   }
 
-  /** Notes that a read has stopped waiting, or that another ticket has begun to. */
+  /** Notes that a read has stopped waiting, or that another request has begun to. */
   void stir() {
     stirred = !heldBack.isEmpty();
   }
@@ -99,19 +100,22 @@ final class DeferredVoteReplies {
       return false;
     }
     stirred = false;
-    return heldBack.removeIf(untold -> tell(untold, context));
+    return heldBack.removeIf(unsent -> tell(unsent, context));
   }
 
-  private boolean tell(Untold untold, Context context) {
-    PendingRequest pendingRequest = untold.ticket();
-    if (!pendingRequest.told
+  private boolean tell(UnsentReply unsent, Context context) {
+    PendingRequest pendingRequest = unsent.request();
+    if (!pendingRequest.replySent
         && !lockManager.isBehindRead(pendingRequest)
         && !verifiedRecoveryPoints.delays(pendingRequest)) {
-      stirred |= lockManager.noteTold(pendingRequest);
+      stirred |= lockManager.noteReplySent(pendingRequest);
     }
-    if (pendingRequest.told) {
-      context.send(pendingRequest.client, untold.vote());
+    if (pendingRequest.replySent) {
+      Require.that(
+          writePipeline.committedPosition().covers(unsent.vote().position()),
+          "a vote is sent only once its position is committed");
+      context.send(pendingRequest.client, unsent.vote());
     }
-    return pendingRequest.told;
+    return pendingRequest.replySent;
   }
 }

@@ -21,14 +21,14 @@ public final class FollowerRelay {
   /** From a leader to another replica, or back. */
   public sealed interface Message {}
 
-  /** Has a replica put a question, which names it as the asker, to all the replicas of a fellow. */
-  public record Question(ShardMap.Owner fellow, PeerShard.Message question) implements Message {
+  /** Has a replica put a question, which names it as the asker, to all the replicas of a peer. */
+  public record Question(ShardMap.Owner peer, PeerShard.Message question) implements Message {
     void put(Context context) {
-      fellow.nodes().forEach(node -> context.send(PeerShard.at(node, fellow.shard()), question));
+      peer.nodes().forEach(node -> context.send(PeerShard.at(node, peer.shard()), question));
     }
   }
 
-  /** What a fellow has answered to a replica that does not lead. It is passed on only once. */
+  /** What a peer has answered to a replica that does not lead. It is passed on only once. */
   public record Answer(PeerShard.Message answer) implements Message {}
 
   static Ref<Message> at(int node, int shard) {
@@ -42,18 +42,29 @@ public final class FollowerRelay {
         || message instanceof PeerShard.QueryDecidedRange);
   }
 
-  /** Has each of the leader's followers ask a fellow, once the changes so far are committed. */
-  static void ask(
-      LeaderState leaderState,
-      ShardMap.Owner fellow,
-      Function<Ref<PeerShard.Message>, PeerShard.Message> questionFrom,
-      Context context) {
-    List<ShardMap.Range> own = leaderState.slotOwnership.map().rangesOf(leaderState.shard);
-    for (int node : own.isEmpty() ? List.<Integer>of() : own.getFirst().owner().nodes()) {
-      if (node != context.self().node()) {
-        var question =
-            new Question(fellow, questionFrom.apply(PeerShard.at(node, leaderState.shard)));
-        leaderState.writePipeline.sendOnceDurable(at(node, leaderState.shard), question);
+  /** A leader's side. */
+  static final class Sender {
+    private final int shard;
+    private final SlotOwnership slotOwnership;
+    private final WritePipeline writePipeline;
+
+    Sender(int shard, SlotOwnership slotOwnership, WritePipeline writePipeline) {
+      this.shard = shard;
+      this.slotOwnership = slotOwnership;
+      this.writePipeline = writePipeline;
+    }
+
+    /** Has each of the leader's followers ask a peer, once the changes so far are committed. */
+    void ask(
+        ShardMap.Owner peer,
+        Function<Ref<PeerShard.Message>, PeerShard.Message> questionFrom,
+        Context context) {
+      List<ShardMap.Range> own = slotOwnership.map().rangesOf(shard);
+      for (int node : own.isEmpty() ? List.<Integer>of() : own.getFirst().owner().nodes()) {
+        if (node != context.self().node()) {
+          var question = new Question(peer, questionFrom.apply(PeerShard.at(node, shard)));
+          writePipeline.sendOnceDurable(at(node, shard), question);
+        }
       }
     }
   }

@@ -24,7 +24,10 @@ final class KeyScans {
   /** A scan that meets more is not answered, since its page would not fit in memory. */
   private static final int MOST_KEYS_OF_A_CURSOR = 4_096;
 
-  private final LeaderState leaderState;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final Keyspace keyspace;
   private final PreparedTransactions preparedTransactions;
   private final int pageRows;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -44,8 +47,17 @@ final class KeyScans {
     }
   }
 
-  KeyScans(LeaderState leaderState, PreparedTransactions preparedTransactions, int pageRows) {
-    this.leaderState = leaderState;
+  KeyScans(
+      long reign,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      Keyspace keyspace,
+      PreparedTransactions preparedTransactions,
+      int pageRows) {
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.keyspace = keyspace;
     this.preparedTransactions = preparedTransactions;
     this.pageRows = pageRows;
   }
@@ -72,10 +84,8 @@ final class KeyScans {
         }
       } else if (request instanceof Shard.Count(AttemptId attemptId, int slot, var client)
           && isStillOwned(slot, client)) {
-        var counted =
-            new Shard.Counted(
-                attemptId, leaderState.slotOwnership.slots(), leaderState.keyspace.keys());
-        leaderState.writePipeline.sendOnceConfirmed(client, counted);
+        var counted = new Shard.Counted(attemptId, slotOwnership.slots(), keyspace.keys());
+        writePipeline.sendOnceConfirmed(client, counted);
       }
     }
   }
@@ -105,8 +115,7 @@ final class KeyScans {
         keys.add(keyIn(row));
       }
     }
-    leaderState.writePipeline.sendOnceConfirmed(
-        scan.client(), new Shard.Keys(scan.attempt(), keys, next));
+    writePipeline.sendOnceConfirmed(scan.client(), new Shard.Keys(scan.attempt(), keys, next));
   }
 
   private boolean isReady(Waiting survey) {
@@ -122,9 +131,9 @@ final class KeyScans {
     scanning = page;
     Bytes from = RowKeys.dataFrom(page.scan().cursor());
     Bytes to = RowKeys.dataFrom(end());
-    leaderState.writePipeline.sendOnceDurable(
+    writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(leaderState.reign, ReadPurpose.SCAN.id(), from, to, page.rows() + 1));
+        new Table.Scan(reign, ReadPurpose.SCAN.id(), from, to, page.rows() + 1));
   }
 
   private boolean isStillOwned(Shard.Scan scan) {
@@ -133,12 +142,12 @@ final class KeyScans {
 
   /** A split may have come while the survey waited. */
   private boolean isStillOwned(int slot, Ref<Shard.Reply> client) {
-    leaderState.slotOwnership.reroute(slot, client);
-    return leaderState.slotOwnership.owns(slot);
+    slotOwnership.reroute(slot, client);
+    return slotOwnership.owns(slot);
   }
 
   private long end() {
-    return ScanCursors.startOf(leaderState.slotOwnership.slots().last() + 1);
+    return ScanCursors.startOf(slotOwnership.slots().last() + 1);
   }
 
   private static Bytes keyIn(Disk.Row row) {

@@ -57,7 +57,7 @@ final class Keyspace {
     }
   }
 
-  /** It always writes, since a parcel may have replaced a child's row. */
+  /** It always writes, since a chunk may have replaced a child's row. */
   void noteLoss(long name, long forcedAt) {
     lastLoss = new ShardRow.LastLoss(name, forcedAt);
     writePipeline.put(RowKeys.LAST_LOSS, lastLoss);
@@ -87,7 +87,7 @@ final class Keyspace {
   void part(ShardRow.KeyCount given) {
     splitCopy = null;
     count = count.minus(given);
-    writePipeline.put(RowKeys.CENSUS, count);
+    writePipeline.put(RowKeys.KEY_COUNT, count);
   }
 
   Vote vote(Subtransaction subtransaction) {
@@ -168,7 +168,7 @@ final class Keyspace {
 
   private void logCountUnless(ShardRow.KeyCount unchanged) {
     if (!count.equals(unchanged)) {
-      writePipeline.put(RowKeys.CENSUS, count);
+      writePipeline.put(RowKeys.KEY_COUNT, count);
     }
   }
 

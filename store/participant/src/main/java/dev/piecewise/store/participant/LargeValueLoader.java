@@ -31,7 +31,7 @@ final class LargeValueLoader {
   /** Or this part of its even share of the node's, so that all shards can vote at once. */
   private static final int FETCHES_IN_SHARE = 8;
 
-  /** A ticket may queue here for so many times as long as it may for its keys. */
+  /** A request may queue here for so many times as long as it may for its keys. */
   private static final int PATIENCE_FACTOR = 4;
 
   private final long reign;
@@ -81,7 +81,7 @@ final class LargeValueLoader {
   }
 
   /**
-   * Takes out the tickets that have queued for too long. A coordinator gives a read up without a
+   * Takes out the requests that have queued for too long. A coordinator gives a read up without a
    * word, so a longer queue would be served for nobody, and keep out the work that is wanted.
    */
   List<PendingRequest> patrol() {
@@ -99,7 +99,7 @@ final class LargeValueLoader {
   /**
    * Begins the next fetch. The table is asked only once the results of the last have left.
    *
-   * @param isWanted false for a ticket that has been called off, or answered through a copy
+   * @param isWanted false for a request that has been called off, or answered through a copy
    */
   void advance(Predicate<PendingRequest> isWanted, Context context) {
     if (queue.isEmpty() || !fetching.isEmpty()) {
@@ -107,7 +107,7 @@ final class LargeValueLoader {
     }
     rowCache.shed(lockManager::isInUse);
     // What is left belongs to attempts that may be in doubt, so nobody waits for it to go. Without
-    // room, tickets go on without their bodies, and are refused.
+    // room, requests go on without their bodies, and are refused.
     boolean hasRoom = rowCache.heldBytes() < memoryBytes;
     long mostBytes =
         Math.min(
@@ -152,7 +152,7 @@ final class LargeValueLoader {
     return ready;
   }
 
-  /** The last word, since values may have changed while a ticket waited for its keys. */
+  /** The last word, since values may have changed while a request waited for its keys. */
   boolean allowVoteOn(PendingRequest pendingRequest) {
     Set<Bytes> rows = largeRowsOf(pendingRequest);
     return rows.isEmpty()
@@ -172,7 +172,7 @@ final class LargeValueLoader {
 
   /** The rows with large values that a task examines. */
   private Set<Bytes> largeRowsOf(RowTask rowTask) {
-    RowTask judged = rowTask instanceof RowTask.Recovery recovery ? recovery.ticket() : rowTask;
+    RowTask judged = rowTask instanceof RowTask.Recovery recovery ? recovery.request() : rowTask;
     if (!rowCache.hasLargeRows() || !(judged instanceof PendingRequest pendingRequest)) {
       return Set.of();
     }

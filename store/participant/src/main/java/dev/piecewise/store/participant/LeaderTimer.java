@@ -1,6 +1,6 @@
 package dev.piecewise.store.participant;
 
-/** A leader's timers. All are cancelled when its reign ends. */
+/** A leader's timers. All are cancelled when its leadership ends. */
 enum LeaderTimer {
   SEND_BATCHES,
   PATROL,

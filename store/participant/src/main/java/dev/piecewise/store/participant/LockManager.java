@@ -10,10 +10,10 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Decides whose turn it is. A ticket gets all its rows at once or waits in all their queues.
+ * Decides whose turn it is. A request gets all its rows at once or waits in all their queues.
  *
  * <p>Queues are ordered by age, so nobody starves. Deadlock across shards is broken by wound-wait
- * (Rosenkrantz et al., 1978): a younger holder in an older ticket's way is resolved at once, which
+ * (Rosenkrantz et al., 1978): a younger holder in an older request's way is resolved at once, which
  * aborts it unless it has all its votes.
  */
 final class LockManager {
@@ -50,7 +50,7 @@ final class LockManager {
     return locks.containsKey(row);
   }
 
-  /** Whether a ticket that would hold keys wants an id which another holds. */
+  /** Whether a request that would hold keys wants an id which another holds. */
   boolean isClaimed(PendingRequest pendingRequest) {
     if (!pendingRequest.spansShards() || pendingRequest.subtransaction.claim().isEmpty()) {
       return false;
@@ -60,7 +60,7 @@ final class LockManager {
   }
 
   boolean mayGo(PendingRequest pendingRequest, long generation) {
-    return pendingRequest.isGlance()
+    return pendingRequest.isLockFreeRead()
         ? isCertain(pendingRequest)
         : mayGo(pendingRequest, generation, null);
   }
@@ -70,7 +70,7 @@ final class LockManager {
     for (LockRequest lockRequest : pendingRequest.needs) {
       RowLock rowLock = locks.get(lockRequest.row());
       if (rowLock != null
-          && (pendingRequest.isGlance() ? rowLock.glances : rowLock.waiters).size()
+          && (pendingRequest.isLockFreeRead() ? rowLock.waitingReads : rowLock.waiters).size()
               >= waitersPerKey) {
         return false;
       }
@@ -79,8 +79,8 @@ final class LockManager {
       pendingRequest.rank = youngestHolder(pendingRequest);
     }
     for (LockRequest lockRequest : pendingRequest.needs) {
-      if (pendingRequest.isGlance()) {
-        lockOf(lockRequest).glances.add(pendingRequest);
+      if (pendingRequest.isLockFreeRead()) {
+        lockOf(lockRequest).waitingReads.add(pendingRequest);
       } else {
         lockOf(lockRequest).enqueue(new RowLock.Party(pendingRequest, lockRequest));
         stirred.add(lockRequest.row());
@@ -92,8 +92,8 @@ final class LockManager {
   void dequeue(PendingRequest pendingRequest) {
     for (LockRequest lockRequest : pendingRequest.needs) {
       RowLock rowLock = lockOf(lockRequest);
-      if (pendingRequest.isGlance()) {
-        rowLock.glances.remove(pendingRequest);
+      if (pendingRequest.isLockFreeRead()) {
+        rowLock.waitingReads.remove(pendingRequest);
       } else {
         rowLock.dequeue(new RowLock.Party(pendingRequest, lockRequest));
       }
@@ -130,16 +130,16 @@ final class LockManager {
     PendingRequest.Rank oldest = holder.rank;
     for (LockRequest lockRequest : holder.needs) {
       List<RowLock.Party> waiters = lockOf(lockRequest).waiters;
-      if (!waiters.isEmpty() && waiters.getFirst().ticket().rank.isOlderThan(oldest)) {
-        oldest = waiters.getFirst().ticket().rank;
+      if (!waiters.isEmpty() && waiters.getFirst().request().rank.isOlderThan(oldest)) {
+        oldest = waiters.getFirst().request().rank;
       }
     }
     for (LockRequest lockRequest : holder.needs) {
       RowLock rowLock = lockOf(lockRequest);
-      if (lockRequest.mode() != LockRequest.Mode.READ && !rowLock.glances.isEmpty()) {
+      if (lockRequest.mode() != LockRequest.Mode.READ && !rowLock.waitingReads.isEmpty()) {
         // Or one shard that is down would stop every hot key, through the reads of each.
         boolean stuck = rowLock.isStuck();
-        for (PendingRequest read : rowLock.glances) {
+        for (PendingRequest read : rowLock.waitingReads) {
           if (read.rank.isOlderThan(oldest) && (!stuck || read.patrols >= patrolsOfCourtesy)) {
             return true;
           }
@@ -153,12 +153,12 @@ final class LockManager {
    * Reads now have to wait for this holder, so they may hold back none that is older. Returns
    * whether that is news to any of them.
    */
-  boolean noteTold(PendingRequest holder) {
+  boolean noteReplySent(PendingRequest holder) {
     boolean moved = false;
-    holder.told = true;
+    holder.replySent = true;
     for (LockRequest lockRequest : holder.needs) {
       RowLock rowLock = lockOf(lockRequest);
-      for (PendingRequest read : rowLock.glances) {
+      for (PendingRequest read : rowLock.waitingReads) {
         moved |= read.rank.isOlderThan(holder.rank);
         read.rank = read.rank.orYounger(holder.rank);
       }
@@ -167,7 +167,7 @@ final class LockManager {
     return moved;
   }
 
-  /** Notes that a ticket changed its rows without holding them. */
+  /** Notes that a request changed its rows without holding them. */
   void changed(PendingRequest pendingRequest) {
     for (LockRequest lockRequest : pendingRequest.needs) {
       if (isInUse(lockRequest.row())) {
@@ -187,8 +187,8 @@ final class LockManager {
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
       RowLock rowLock = locks.get(row);
-      if (rowLock != null && !rowLock.glances.isEmpty() && !rowLock.isUncertain()) {
-        List.copyOf(rowLock.glances).stream().filter(this::isCertain).forEach(grant);
+      if (rowLock != null && !rowLock.waitingReads.isEmpty() && !rowLock.isUncertain()) {
+        List.copyOf(rowLock.waitingReads).stream().filter(this::isCertain).forEach(grant);
       }
       if (rowLock == null || rowLock.waiters.isEmpty()) {
         continue;
@@ -216,10 +216,10 @@ final class LockManager {
       Consumer<PendingRequest> grant) {
     RowLock opened = null;
     for (RowLock.Party waiter : waiters) {
-      if (mayGo(waiter.ticket(), generation, opened)) {
+      if (mayGo(waiter.request(), generation, opened)) {
         boolean inTurn = !waiter.need().isCredit() || waiter.equals(rowLock.waiters.getFirst());
-        grant.accept(waiter.ticket());
-        opened = inTurn && waiter.ticket().spansShards() ? rowLock : opened;
+        grant.accept(waiter.request());
+        opened = inTurn && waiter.request().spansShards() ? rowLock : opened;
       } else if (opened == null
           && rowLock.stopsQueue(waiter.need(), keyIn(waiter.need().row(), generation))) {
         return;
@@ -247,7 +247,7 @@ final class LockManager {
       if (!rowLock.admits(lockRequest, key)) {
         return false;
       }
-      // A ticket that will hold nothing delays nobody, so it need not mind the queue.
+      // A request that will hold nothing delays nobody, so it need not mind the queue.
       if (pendingRequest.spansShards()
           && (rowLock.withholds(lockRequest, key)
               || (rowLock != opened && rowLock.delaysElder(pendingRequest, lockRequest, key)))) {
@@ -258,15 +258,15 @@ final class LockManager {
   }
 
   /**
-   * The rank of a ticket within one shard. It wounds none of the holders that it finds, and lets
+   * The rank of a request within one shard. It wounds none of the holders that it finds, and lets
    * pass whoever those could be waiting for elsewhere. So reads of hot keys cause no deadlocks.
    */
   private PendingRequest.Rank youngestHolder(PendingRequest pendingRequest) {
     PendingRequest.Rank youngest = PendingRequest.Rank.OLDEST;
     for (LockRequest lockRequest : pendingRequest.needs) {
       for (RowLock.Party holder : lockOf(lockRequest).holders) {
-        if (holder.ticket().told || !pendingRequest.isGlance()) {
-          youngest = youngest.orYounger(holder.ticket().rank);
+        if (holder.request().replySent || !pendingRequest.isLockFreeRead()) {
+          youngest = youngest.orYounger(holder.request().rank);
         }
       }
     }
@@ -276,7 +276,7 @@ final class LockManager {
   private void stir(Bytes row, RowLock rowLock) {
     if (rowLock.isIdle()) {
       locks.remove(row);
-    } else if (!rowLock.waiters.isEmpty() || !rowLock.glances.isEmpty()) {
+    } else if (!rowLock.waiters.isEmpty() || !rowLock.waitingReads.isEmpty()) {
       stirred.add(row);
       vacancy |= rowLock.holders.isEmpty();
     }

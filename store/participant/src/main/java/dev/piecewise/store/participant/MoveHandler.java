@@ -9,7 +9,9 @@ import dev.piecewise.store.contracts.table.Table;
  * late order cannot move the shard back to replicas that have since been erased.
  */
 final class MoveHandler {
-  private final LeaderState leaderState;
+  private final int shard;
+  private final long reign;
+  private final WritePipeline writePipeline;
   private long epoch;
 
   /** The move of that epoch, or null if this leader has not been sent it. */
@@ -20,8 +22,10 @@ final class MoveHandler {
 
   private boolean done;
 
-  MoveHandler(LeaderState leaderState) {
-    this.leaderState = leaderState;
+  MoveHandler(int shard, long reign, WritePipeline writePipeline) {
+    this.shard = shard;
+    this.reign = reign;
+    this.writePipeline = writePipeline;
   }
 
   void recover(ShardRow.LatestMove stored) {
@@ -38,9 +42,9 @@ final class MoveHandler {
     if (!repeat) {
       epoch = order.epoch();
       done = false;
-      write = leaderState.writePipeline.nextWrite();
-      leaderState.writePipeline.put(RowKeys.LATEST_MOVE, new ShardRow.LatestMove(epoch));
-      leaderState.writePipeline.flush(context);
+      write = writePipeline.nextWrite();
+      writePipeline.put(RowKeys.LATEST_MOVE, new ShardRow.LatestMove(epoch));
+      writePipeline.flush(context);
     } else if (done) {
       report(context);
     }
@@ -50,8 +54,7 @@ final class MoveHandler {
     if (number == write) {
       write = 0;
       context.send(
-          context.self(Table.REPLICA),
-          new Table.ChangeMembers(leaderState.reign, move.members(), epoch));
+          context.self(Table.REPLICA), new Table.ChangeMembers(reign, move.members(), epoch));
     }
   }
 
@@ -65,6 +68,6 @@ final class MoveHandler {
 
   /** Not through the outbox: a leader that has been moved away will commit nothing more. */
   private void report(Context context) {
-    context.send(move.director(), new Resharding.Moved(leaderState.shard, epoch));
+    context.send(move.director(), new Resharding.Moved(shard, epoch));
   }
 }

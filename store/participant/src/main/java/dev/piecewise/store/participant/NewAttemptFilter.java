@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Knows that an attempt has no vote yet, without asking the table. Coordinators number their
- * attempts in order, so nearly every prepare is beyond all that this reign has met.
+ * attempts in order, so nearly every prepare is beyond all that this leadership has met.
  */
 final class NewAttemptFilter {
   /** Later origins are simply never known to be new. */
@@ -14,7 +14,7 @@ final class NewAttemptFilter {
 
   private final Map<Long, Long> highestByOrigin = new HashMap<>();
 
-  /** Above the stamp of every vote that this reign did not cast itself. */
+  /** Above the stamp of every vote that this leadership did not cast itself. */
   private long inheritedBelow;
 
   void recover(ShardRow.Watermarks marks) {

@@ -13,19 +13,24 @@ import java.util.Optional;
  * than votes, so this is often the only proof left that an attempt committed.
  */
 final class OutcomeSearch {
-  private final LeaderState leaderState;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
   private final int pageRows;
 
   /** Null unless the table is being asked. Other requests are dropped meanwhile, and resent. */
   private Reconciliation.FindOutcome request;
 
-  OutcomeSearch(LeaderState leaderState, int pageRows) {
-    this.leaderState = leaderState;
+  OutcomeSearch(
+      long reign, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
     this.pageRows = pageRows;
   }
 
   void begin(Reconciliation.FindOutcome order, Context context) {
-    if (request == null && leaderState.slotOwnership.owns(order.slot())) {
+    if (request == null && slotOwnership.owns(order.slot())) {
       request = order;
       scanFrom(RowKeys.idsIn(order.slot()).from(), context);
     }
@@ -42,17 +47,17 @@ final class OutcomeSearch {
       return;
     }
     // A split may have taken the rows away during the scan.
-    if (leaderState.slotOwnership.owns(request.slot())) {
+    if (slotOwnership.owns(request.slot())) {
       var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id);
-      leaderState.writePipeline.sendOnceConfirmed(request.reconciler(), evidence);
+      writePipeline.sendOnceConfirmed(request.reconciler(), evidence);
     }
     request = null;
   }
 
   private void scanFrom(Bytes row, Context context) {
     Bytes end = RowKeys.idsIn(request.slot()).to();
-    leaderState.writePipeline.sendOnceDurable(
+    writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
-        new Table.Scan(leaderState.reign, ReadPurpose.OUTCOMES.id(), row, end, pageRows));
+        new Table.Scan(reign, ReadPurpose.OUTCOMES.id(), row, end, pageRows));
   }
 }

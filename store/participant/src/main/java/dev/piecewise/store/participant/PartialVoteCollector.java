@@ -30,7 +30,10 @@ final class PartialVoteCollector {
 
   private static final int PAGES_AT_ONCE = 16;
 
-  private final LeaderState leaderState;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final FollowerRelay.Sender relay;
   private final PreparedTransactions preparedTransactions;
   private final ParticipantSettings participantSettings;
 
@@ -40,7 +43,7 @@ final class PartialVoteCollector {
   private long sweptBelow;
   private long sharedBelow;
 
-  /** What the fellows have been asked about in this period, or 0. */
+  /** What the peers have been asked about in this period, or 0. */
   private long askedBelow;
 
   /** The slots that have answered since, and those that are clear of all that is yet to thin. */
@@ -52,10 +55,16 @@ final class PartialVoteCollector {
   private Long sweepingBelow;
 
   PartialVoteCollector(
-      LeaderState leaderState,
+      long reign,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      FollowerRelay.Sender relay,
       PreparedTransactions preparedTransactions,
       ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.relay = relay;
     this.preparedTransactions = preparedTransactions;
     this.participantSettings = participantSettings;
   }
@@ -89,11 +98,10 @@ final class PartialVoteCollector {
   /** The stamps below the question's must have been sealed. */
   void answer(PeerShard.QueryDecidedRange queryDecidedRange) {
     long from = Math.max(sharedBelow, preparedTransactions.decidedFrom(queryDecidedRange.below()));
-    leaderState.writePipeline.sendOnceDurable(
+    writePipeline.sendOnceDurable(
         queryDecidedRange.asker(),
-        new PeerShard.DecidedRange(
-            leaderState.slotOwnership.slots(), from, queryDecidedRange.below()));
-    leaderState.slotOwnership.reroute(queryDecidedRange.slot(), queryDecidedRange.asker());
+        new PeerShard.DecidedRange(slotOwnership.slots(), from, queryDecidedRange.below()));
+    slotOwnership.reroute(queryDecidedRange.slot(), queryDecidedRange.asker());
   }
 
   void heard(PeerShard.DecidedRange news, long forgottenBelow) {
@@ -109,7 +117,7 @@ final class PartialVoteCollector {
   void thin(long forgottenBelow, Context context) {
     long from = Math.max(forgottenBelow, thinnedBelow());
     if (askedBelow > from) {
-      clear.raise(leaderState.slotOwnership.slots(), 1);
+      clear.raise(slotOwnership.slots(), 1);
       extend(new ShardRow.CollectedRange(from, askedBelow, clear.below(1)));
       log();
     }
@@ -128,21 +136,16 @@ final class PartialVoteCollector {
       return;
     }
     askedBelow = below;
-    for (ShardMap.Range range : leaderState.slotOwnership.map().ranges()) {
-      for (SlotRange slots : range.slots().without(leaderState.slotOwnership.slots())) {
-        ShardMap.Owner fellow = range.owner();
+    for (ShardMap.Range range : slotOwnership.map().ranges()) {
+      for (SlotRange slots : range.slots().without(slotOwnership.slots())) {
+        ShardMap.Owner peer = range.owner();
         var queryDecidedRange =
             new PeerShard.QueryDecidedRange(below, slots.last(), context.self(PeerShard.SHARD));
-        for (int node : fellow.nodes()) {
-          leaderState.writePipeline.sendOnceDurable(
-              PeerShard.at(node, fellow.shard()), queryDecidedRange);
+        for (int node : peer.nodes()) {
+          writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), queryDecidedRange);
         }
         if (askedBefore && answeredBefore.leastIn(slots) == 0) {
-          FollowerRelay.ask(
-              leaderState,
-              fellow,
-              it -> new PeerShard.QueryDecidedRange(below, slots.last(), it),
-              context);
+          relay.ask(peer, it -> new PeerShard.QueryDecidedRange(below, slots.last(), it), context);
         }
       }
     }
@@ -177,7 +180,7 @@ final class PartialVoteCollector {
       if (isNeedless(attemptId, row.value())
           && !preparedTransactions.undecided().contains(attemptId)) {
         context.mark("thinned a vote");
-        leaderState.writePipeline.delete(row.key());
+        writePipeline.delete(row.key());
       }
     }
     sweptBelow = page.isEmpty() ? sweepingBelow : RowKeys.attemptIn(page.getLast().key()).stamp();
@@ -202,10 +205,10 @@ final class PartialVoteCollector {
   /** The table shows only committed writes, so it is asked once they all are. */
   private void askForPage(Bytes from, Context context) {
     ParticipantSettings.Limits limits = participantSettings.limits();
-    leaderState.writePipeline.sendOnceDurable(
+    writePipeline.sendOnceDurable(
         context.self(Table.REPLICA),
         new Table.Scan(
-            leaderState.reign,
+            reign,
             ReadPurpose.VOTES.id(),
             from,
             RowKeys.votesFrom(sweepingBelow),
@@ -237,9 +240,9 @@ final class PartialVoteCollector {
 
   private void log() {
     if (stretches.isEmpty() && sharedBelow == 0) {
-      leaderState.writePipeline.delete(RowKeys.THINNED);
+      writePipeline.delete(RowKeys.THINNED);
     } else {
-      leaderState.writePipeline.put(
+      writePipeline.put(
           RowKeys.THINNED, new ShardRow.PartialGcProgress(stretches, sweptBelow, sharedBelow));
     }
   }

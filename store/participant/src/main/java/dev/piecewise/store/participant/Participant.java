@@ -76,10 +76,12 @@ public final class Participant implements Machine<Object> {
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
 
-  /** What came while the reign was not yet ready for it. */
+  /** What came while the leadership was not yet ready for it. */
   private final Deque<Object> early = new ArrayDeque<>();
 
-  /** Only what others have said. A reign adds the shard's own splits, which it may yet lose. */
+  /**
+   * Only what others have said. A leadership adds the shard's own splits, which it may yet lose.
+   */
   private ShardMap map;
 
   private int leader = Shard.NO_LEADER;
@@ -121,7 +123,7 @@ public final class Participant implements Machine<Object> {
     cells.forEach(
         (key, versionedValue) -> rows.put(RowKeys.data(key), new ShardRow.Data(versionedValue)));
     long keys = cells.values().stream().filter(VersionedValue::isPresent).count();
-    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys, 0));
+    rows.put(RowKeys.KEY_COUNT, new ShardRow.KeyCount(keys, 0));
     return rows;
   }
 
@@ -190,7 +192,7 @@ public final class Participant implements Machine<Object> {
     }
     if (shardLeader == null) {
       client.ifPresent(it -> advise(it, context));
-      adviseFellow(message, context);
+      advisePeer(message, context);
       passAnswerOn(message, context);
     } else if (shardLeader.isReadyFor(message)) {
       serve(message, context);
@@ -213,9 +215,7 @@ public final class Participant implements Machine<Object> {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
         shardLeader =
-            new ShardLeader(
-                new LeaderState(shard, foundedWith, map, leadership, fetcher, participantSettings),
-                participantSettings);
+            new ShardLeader(shard, foundedWith, map, leadership, fetcher, participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->
@@ -270,7 +270,7 @@ public final class Participant implements Machine<Object> {
   private void serve(Object message, Context context) {
     switch (message) {
       case Shard.Request request -> shardLeader.take(request, context);
-      case PeerShard.Message fromFellow -> shardLeader.take(fromFellow, context);
+      case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
@@ -303,7 +303,7 @@ public final class Participant implements Machine<Object> {
     relocation().ifPresent(owner -> context.send(client, new Shard.Relocated(owner)));
   }
 
-  private void adviseFellow(Object message, Context context) {
+  private void advisePeer(Object message, Context context) {
     Object question =
         message instanceof PeerShard.QueryVoteWithSlots queryVoteWithSlots
             ? queryVoteWithSlots.resolve()

@@ -55,7 +55,7 @@ public record ParticipantSettings(
   /**
    * How long things may stall, counted in patrols.
    *
-   * @param beforeResolving until the fellow shards are asked about an undecided attempt, unless its
+   * @param beforeResolving until the peer shards are asked about an undecided attempt, unless its
    *     coordinator is suspected sooner
    * @param betweenResolves the longest gap between two askings, which doubles up to this
    * @param beforeRefusing until a request that waits for its keys is refused. After twice as many,
@@ -68,15 +68,15 @@ public record ParticipantSettings(
    * The pace of the copy that a split begins with.
    *
    * @param pageRows the most rows that are read at once
-   * @param parcelBytes about the most that a parcel takes of rows, and of changes
+   * @param parcelBytes about the most that a chunk takes of rows, and of changes
    * @param backlogBytes how far changes may run ahead of the copy before writes are turned away
    * @param chases how often it may go after the last changes before writes are turned away
    * @param pause between a page's receipt and the reading of the next
-   * @param patience until a parcel is sent again, and to all the child's replicas
+   * @param patience until a chunk is sent again, and to all the child's replicas
    */
   public record Copying(
       int pageRows,
-      int parcelBytes,
+      int chunkBytes,
       long backlogBytes,
       int chases,
       Duration pause,

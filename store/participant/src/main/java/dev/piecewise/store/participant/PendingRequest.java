@@ -54,14 +54,14 @@ final class PendingRequest implements RowTask {
   /** How many patrols have found it queueing for {@link LargeValueLoader}. */
   int patrolsInLane;
 
-  /** Whether it has been found holding keys that an older ticket needs. */
+  /** Whether it has been found holding keys that an older request needs. */
   boolean wounded;
 
   /**
    * False only while it holds keys and nobody else can know its vote. See {@link
    * DeferredVoteReplies}.
    */
-  boolean told = true;
+  boolean replySent = true;
 
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
@@ -121,11 +121,11 @@ final class PendingRequest implements RowTask {
   }
 
   /** Whether it goes before the untold votes. A look at an id is meant to wait for its twin. */
-  boolean isGlance() {
+  boolean isLockFreeRead() {
     return isRead() && subtransaction.claim().isEmpty();
   }
 
-  /** Only such a ticket holds its keys. Any other is done the moment that it gets them. */
+  /** Only such a request holds its keys. Any other is done the moment that it gets them. */
   boolean spansShards() {
     return slots.size() > 1;
   }

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Casts one vote on each attempt, and answers reads. It owns the tickets that wait for keys. */
+/** Casts one vote on each attempt, and answers reads. It owns the requests that wait for keys. */
 final class PrepareHandler {
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
@@ -34,19 +34,26 @@ final class PrepareHandler {
   private final Set<AttemptId> expected = new HashSet<>();
 
   PrepareHandler(
-      LeaderState leaderState,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      RowCache rowCache,
+      Keyspace keyspace,
+      LockManager lockManager,
+      DeferredVoteReplies deferredVoteReplies,
+      ShardAdmission shardAdmission,
+      LargeValueLoader largeValueLoader,
       PreparedTransactions preparedTransactions,
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
-    rowCache = leaderState.rowCache;
-    writePipeline = leaderState.writePipeline;
-    slotOwnership = leaderState.slotOwnership;
-    keyspace = leaderState.keyspace;
-    lockManager = leaderState.lockManager;
-    deferredVoteReplies = leaderState.deferredVoteReplies;
-    shardAdmission = leaderState.shardAdmission;
-    largeValueLoader = leaderState.largeValueLoader;
+    this.rowCache = rowCache;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.keyspace = keyspace;
+    this.lockManager = lockManager;
+    this.deferredVoteReplies = deferredVoteReplies;
+    this.shardAdmission = shardAdmission;
+    this.largeValueLoader = largeValueLoader;
     this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
@@ -62,13 +69,13 @@ final class PrepareHandler {
     expected.add(pendingRequest.attemptId);
   }
 
-  /** Whether a ticket whose rows have come may still need a vote, and not just an answer. */
+  /** Whether a request whose rows have come may still need a vote, and not just an answer. */
   boolean mayNeedVote(PendingRequest pendingRequest) {
     return expected.contains(pendingRequest.attemptId)
         && (pendingRequest.isRead() || rowCache.vote(pendingRequest.attemptId).isEmpty());
   }
 
-  /** Takes a ticket whose rows have come. One answer does for the copies that came meanwhile. */
+  /** Takes a request whose rows have come. One answer does for the copies that came meanwhile. */
   void consider(PendingRequest pendingRequest, Context context) {
     boolean wanted =
         expected.remove(pendingRequest.attemptId) && !waiting.containsKey(pendingRequest.attemptId);
@@ -88,7 +95,7 @@ final class PrepareHandler {
     } else if (lockManager.enqueue(pendingRequest)) {
       context.mark("waited for keys");
       waiting.put(pendingRequest.attemptId, pendingRequest);
-      if (!pendingRequest.isGlance()) {
+      if (!pendingRequest.isLockFreeRead()) {
         deferredVoteReplies.stir();
       }
     } else {
@@ -345,7 +352,7 @@ final class PrepareHandler {
   private PendingRequest stopWaiting(AttemptId attemptId) {
     PendingRequest pendingRequest = waiting.remove(attemptId);
     lockManager.dequeue(pendingRequest);
-    if (pendingRequest.isGlance()) {
+    if (pendingRequest.isLockFreeRead()) {
       deferredVoteReplies.stir();
     }
     return pendingRequest;

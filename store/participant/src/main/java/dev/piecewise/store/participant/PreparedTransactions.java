@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -36,18 +37,25 @@ final class PreparedTransactions {
   /** Each may have a thousand keys, and a list of them has to fit one message. */
   private static final int ORPHANS_LISTED = 8;
 
-  /** After so many questions in vain, the link to a fellow's leader may be cut. */
+  /** After so many questions in vain, the link to a peer's leader may be cut. */
   private static final int DIRECT_ASKINGS = 3;
 
   /**
    * Each part asks all the others, so the questions grow with the square of an attempt's width. A
-   * part therefore waits once more for every so many fellows that it has yet to hear from. Else a
+   * part therefore waits once more for every so many peers that it has yet to hear from. Else a
    * backlog that delays a few wide attempts would grow by their questions, and delay the next. For
    * the same reason a shard asks about one such attempt at a time.
    */
-  private static final int FELLOWS_PER_WAIT = 8;
+  private static final int PEERS_PER_WAIT = 8;
 
-  private final LeaderState leaderState;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final RowCache rowCache;
+  private final Keyspace keyspace;
+  private final LockManager lockManager;
+  private final DeferredVoteReplies deferredVoteReplies;
+  private final ShardAdmission shardAdmission;
+  private final FollowerRelay.Sender relay;
   private final ParticipantSettings.Patience patience;
   private final boolean appeals;
   private final SortedMap<AttemptId, Holder> holders = new TreeMap<>();
@@ -60,7 +68,7 @@ final class PreparedTransactions {
   /** Until the next wide attempt may be asked about. */
   private int quietPatrols;
 
-  /** The one that it keeps quiet for, or null. Its decision shows that the fellows keep up. */
+  /** The one that it keeps quiet for, or null. Its decision shows that the peers keep up. */
   private AttemptId askedAbout;
 
   /** The nodes whose coordinators still owed a decision at the last patrol. */
@@ -72,9 +80,9 @@ final class PreparedTransactions {
     final int seat;
 
     /** What the other parts have said, by slot. */
-    final Map<Integer, VoteKind> stances = new HashMap<>();
+    final Map<Integer, VoteKind> peerVotes = new HashMap<>();
 
-    /** The gap between the last two askings, in patrols; 0 until the fellows are first asked. */
+    /** The gap between the last two askings, in patrols; 0 until the peers are first asked. */
     int gap;
 
     int patrolsLeft;
@@ -95,8 +103,8 @@ final class PreparedTransactions {
     }
 
     int width() {
-      int unheard = pendingRequest.slots.size() - 1 - stances.size();
-      return Math.max(1, Math.ceilDiv(unheard, FELLOWS_PER_WAIT));
+      int unheard = pendingRequest.slots.size() - 1 - peerVotes.size();
+      return Math.max(1, Math.ceilDiv(unheard, PEERS_PER_WAIT));
     }
 
     /** Whether it would have asked by now, but for other wide attempts. */
@@ -105,8 +113,24 @@ final class PreparedTransactions {
     }
   }
 
-  PreparedTransactions(LeaderState leaderState, ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+  PreparedTransactions(
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      RowCache rowCache,
+      Keyspace keyspace,
+      LockManager lockManager,
+      DeferredVoteReplies deferredVoteReplies,
+      ShardAdmission shardAdmission,
+      FollowerRelay.Sender relay,
+      ParticipantSettings participantSettings) {
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.rowCache = rowCache;
+    this.keyspace = keyspace;
+    this.lockManager = lockManager;
+    this.deferredVoteReplies = deferredVoteReplies;
+    this.shardAdmission = shardAdmission;
+    this.relay = relay;
     patience = participantSettings.patience();
     appeals = participantSettings.upkeep().isPresent();
   }
@@ -115,7 +139,7 @@ final class PreparedTransactions {
     return holders.keySet();
   }
 
-  /** How many of the undecided attempts the fellow shards have been asked about, or soon are. */
+  /** How many of the undecided attempts the peer shards have been asked about, or soon are. */
   int inDoubt() {
     return (int) holders.values().stream().filter(it -> it.gap > 0 || it.awaitsItsTurn()).count();
   }
@@ -154,11 +178,11 @@ final class PreparedTransactions {
     return older.isEmpty() ? 0 : older.lastKey().stamp() + 1;
   }
 
-  /** Holds the keys of a ticket that was just voted on. */
+  /** Holds the keys of a request that was just voted on. */
   void await(PendingRequest pendingRequest) {
-    VoteEvaluator voter = leaderState.keyspace.judge();
+    VoteEvaluator voter = keyspace.judge();
     int seat = freeSeats.isEmpty() ? seats++ : freeSeats.removeFirst();
-    leaderState.writePipeline.put(
+    writePipeline.put(
         RowKeys.undecided(seat),
         new ShardRow.Prepared(
             pendingRequest.attemptId,
@@ -176,7 +200,7 @@ final class PreparedTransactions {
       freeSeats.add(seats);
     }
     freeSeats.remove(recovery.seat());
-    askInTurn(hold(recovery.ticket(), recovery.undecided().judge(), recovery.seat()), context);
+    askInTurn(hold(recovery.request(), recovery.undecided().judge(), recovery.seat()), context);
   }
 
   /**
@@ -185,10 +209,10 @@ final class PreparedTransactions {
    */
   void dropResults(AttemptId attemptId, Context context) {
     if (holders.containsKey(attemptId)) {
-      Vote vote = leaderState.rowCache.vote(attemptId).orElseThrow();
+      Vote vote = rowCache.vote(attemptId).orElseThrow();
       if (vote.showsValues() && vote.resultBytes() > ShardRow.OVERHEAD_BYTES) {
         context.mark("dropped the results of a decided vote");
-        leaderState.rowCache.put(
+        rowCache.put(
             RowKeys.vote(attemptId),
             new ShardRow.AbridgedVote(holders.get(attemptId).pendingRequest.slots));
       }
@@ -201,18 +225,18 @@ final class PreparedTransactions {
       return;
     }
     // A deposed leader may have declined what its successor voted for.
-    if (commit && leaderState.rowCache.vote(attemptId).orElseThrow() instanceof Vote.Yes) {
+    if (commit && rowCache.vote(attemptId).orElseThrow() instanceof Vote.Yes) {
       commit(holder, context);
     }
-    leaderState.writePipeline.delete(RowKeys.undecided(holder.seat));
-    leaderState.writePipeline.endOfStep(context);
-    freeSeats.add(holder.seat);
+    writePipeline.delete(RowKeys.undecided(holder.seat));
+    writePipeline.endOfStep(context);
+    Require.that(freeSeats.add(holder.seat), "an undecided attempt has a row of its own");
     while (freeSeats.remove(seats - 1)) {
       seats--;
     }
-    leaderState.deferredVoteReplies.release(holder.pendingRequest);
-    leaderState.lockManager.release(holder.pendingRequest, commit);
-    leaderState.shardAdmission.finish(holder.pendingRequest);
+    deferredVoteReplies.release(holder.pendingRequest);
+    lockManager.release(holder.pendingRequest, commit);
+    shardAdmission.finish(holder.pendingRequest);
     if (attemptId.equals(askedAbout)) {
       endQuiet(context);
     }
@@ -225,10 +249,10 @@ final class PreparedTransactions {
     if (holder == null) {
       return;
     }
-    holder.stances.put(voteReport.slot(), voteReport.stance());
+    holder.peerVotes.put(voteReport.slot(), voteReport.stance());
     if (voteReport.stance() == VoteKind.NO
-        || holder.stances.size() == holder.pendingRequest.slots.size() - 1) {
-      boolean commit = holder.stances.values().stream().allMatch(VoteKind.YES::equals);
+        || holder.peerVotes.size() == holder.pendingRequest.slots.size() - 1) {
+      boolean commit = holder.peerVotes.values().stream().allMatch(VoteKind.YES::equals);
       context.mark(commit ? "resolved to commit" : "resolved to abort");
       decide(attemptId, commit, context);
     }
@@ -247,7 +271,7 @@ final class PreparedTransactions {
   void disclose(AttemptId attemptId) {
     Holder holder = holders.get(attemptId);
     if (holder != null) {
-      leaderState.deferredVoteReplies.disclose(holder.pendingRequest);
+      deferredVoteReplies.disclose(holder.pendingRequest);
     }
   }
 
@@ -261,13 +285,13 @@ final class PreparedTransactions {
   void wound(PendingRequest pendingRequest, Context context) {
     context.mark("wounded a younger holder");
     pendingRequest.wounded = true;
-    askFellows(holders.get(pendingRequest.attemptId), context);
+    askPeers(holders.get(pendingRequest.attemptId), context);
   }
 
   /** After a split, a decision goes to one side only. So the other had better find it out. */
   void hurryStrays(Context context) {
     for (Holder holder : holders.values()) {
-      if (holder.pendingRequest.slotOutside(leaderState.slotOwnership.slots()).isPresent()) {
+      if (holder.pendingRequest.slotOutside(slotOwnership.slots()).isPresent()) {
         askInTurn(holder, context);
       }
     }
@@ -286,7 +310,7 @@ final class PreparedTransactions {
   void patrol(Context context) {
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
-      leaderState.deferredVoteReplies.patrol(holder.pendingRequest);
+      deferredVoteReplies.patrol(holder.pendingRequest);
       if (--holder.patrolsLeft <= 0) {
         askInTurn(holder, context);
       } else if (holder.gap == 0) {
@@ -321,9 +345,9 @@ final class PreparedTransactions {
 
   /** After a split, the shard on its other side commits the rest of the part. */
   private void commit(Holder holder, Context context) {
-    SlotRange owned = leaderState.slotOwnership.heldSlots();
+    SlotRange owned = slotOwnership.heldSlots();
     if (holder.pendingRequest.slotOutside(owned).isEmpty()) {
-      leaderState.keyspace.commit(
+      keyspace.commit(
           holder.pendingRequest.subtransaction, holder.voter, Optional.of(holder.pendingRequest));
     } else {
       context.mark("committed across a split");
@@ -331,10 +355,7 @@ final class PreparedTransactions {
           .pendingRequest
           .subtransaction
           .within(owned)
-          .ifPresent(
-              own ->
-                  leaderState.keyspace.commit(
-                      own, holder.voter, Optional.of(holder.pendingRequest)));
+          .ifPresent(own -> keyspace.commit(own, holder.voter, Optional.of(holder.pendingRequest)));
     }
   }
 
@@ -345,18 +366,21 @@ final class PreparedTransactions {
         pendingRequest.slots,
         pendingRequest.subtransaction.claim().map(Subtransaction.IdClaim::id),
         pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
-        leaderState.rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
-            || holder.stances.containsValue(VoteKind.DECLINED));
+        rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
+            || holder.peerVotes.containsValue(VoteKind.DECLINED));
   }
 
   private Holder hold(PendingRequest pendingRequest, VoteEvaluator voter, int seat) {
+    Require.that(
+        pendingRequest.spansShards(), "only an attempt across shards waits for a decision");
     var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving());
-    holders.put(pendingRequest.attemptId, holder);
-    leaderState.lockManager.hold(pendingRequest, voter.generation());
+    Require.that(
+        holders.put(pendingRequest.attemptId, holder) == null, "an attempt holds its keys once");
+    lockManager.hold(pendingRequest, voter.generation());
     return holder;
   }
 
-  /** A fellow that has long been silent may have thinned its votes. */
+  /** A peer that has long been silent may have thinned its votes. */
   private PeerShard.Message question(
       PendingRequest pendingRequest, int slot, boolean late, Ref<PeerShard.Message> asker) {
     var queryVote =
@@ -377,38 +401,37 @@ final class PreparedTransactions {
 
   private void askInTurn(Holder holder, Context context) {
     if (holder.width() == 1) {
-      askFellows(holder, context);
+      askPeers(holder, context);
     } else if (quietPatrols == 0) {
       quietPatrols = holder.width();
       askedAbout = holder.pendingRequest.attemptId;
-      askFellows(holder, context);
+      askPeers(holder, context);
     } else {
       holder.patrolsLeft = Math.min(holder.patrolsLeft, 0);
     }
   }
 
-  private void askFellows(Holder holder, Context context) {
+  private void askPeers(Holder holder, Context context) {
     // Wounds are common, and a shard's first node nearly always leads. If not, a patrol asks all.
     boolean leaderOnly = holder.gap == 0 && holder.pendingRequest.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.waitFor(holder.gap);
     boolean relayed = holder.directAskingsLeft == 0;
     holder.directAskingsLeft -= relayed ? 0 : 1;
-    if (!leaderState.shardAdmission.hasRoomToResolve()) {
+    if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
     PendingRequest pendingRequest = holder.pendingRequest;
     for (int slot : pendingRequest.slots) {
-      if (slot != pendingRequest.subtransaction.slot() && !holder.stances.containsKey(slot)) {
+      if (slot != pendingRequest.subtransaction.slot() && !holder.peerVotes.containsKey(slot)) {
         PeerShard.Message resolve =
             question(pendingRequest, slot, relayed, context.self(PeerShard.SHARD));
-        ShardMap.Owner fellow = leaderState.slotOwnership.map().ownerOf(slot);
-        for (int node : leaderOnly ? fellow.nodes().subList(0, 1) : fellow.nodes()) {
-          leaderState.writePipeline.sendOnceDurable(PeerShard.at(node, fellow.shard()), resolve);
+        ShardMap.Owner peer = slotOwnership.map().ownerOf(slot);
+        for (int node : leaderOnly ? peer.nodes().subList(0, 1) : peer.nodes()) {
+          writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), resolve);
         }
         if (relayed) {
-          FollowerRelay.ask(
-              leaderState, fellow, asker -> question(pendingRequest, slot, true, asker), context);
+          relay.ask(peer, asker -> question(pendingRequest, slot, true, asker), context);
         }
       }
     }

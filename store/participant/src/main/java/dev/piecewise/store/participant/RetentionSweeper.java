@@ -26,7 +26,12 @@ import java.util.Optional;
 final class RetentionSweeper {
   private static final long UNKNOWN = -1;
 
-  private final LeaderState leaderState;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final RowCache rowCache;
+  private final Keyspace keyspace;
+  private final LockManager lockManager;
   private final ClockQuorum clocks;
   private final ParticipantSettings.Retention retention;
   private final int pageRows;
@@ -50,8 +55,20 @@ final class RetentionSweeper {
   private boolean timerSet;
 
   RetentionSweeper(
-      LeaderState leaderState, ClockQuorum clocks, ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+      long reign,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      RowCache rowCache,
+      Keyspace keyspace,
+      LockManager lockManager,
+      ClockQuorum clocks,
+      ParticipantSettings participantSettings) {
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.rowCache = rowCache;
+    this.keyspace = keyspace;
+    this.lockManager = lockManager;
     this.clocks = clocks;
     retention = participantSettings.retention().orElseThrow();
     pageRows = participantSettings.limits().pageRows();
@@ -70,7 +87,7 @@ final class RetentionSweeper {
 
   /** The rows of a torn table may be of different generations. */
   void recover(ShardRow.RetentionProgress progress) {
-    if (progress.generation() == leaderState.keyspace.judge().generation()) {
+    if (progress.generation() == keyspace.judge().generation()) {
       timer.recover(progress.elapsedMillis());
     }
     sweepDue = progress.sweepFrom().isPresent();
@@ -89,8 +106,8 @@ final class RetentionSweeper {
     timerSet = false;
     boolean older = timer.endStep();
     if (older) {
-      leaderState.keyspace.growOlder();
-      sweepDue |= sweepFrom == null && leaderState.keyspace.judge().mayForget(0);
+      keyspace.growOlder();
+      sweepDue |= sweepFrom == null && keyspace.judge().mayForget(0);
     }
     if (sweepDue) {
       clocks.poll(context);
@@ -106,10 +123,10 @@ final class RetentionSweeper {
     }
     Optional<Bytes> sweep = Optional.ofNullable(sweepDue ? sweepStart : sweepFrom);
     if (timer.elapsedMillis() == 0 && sweep.isEmpty()) {
-      leaderState.writePipeline.delete(RowKeys.AGING);
+      writePipeline.delete(RowKeys.AGING);
     } else {
-      long generation = leaderState.keyspace.judge().generation();
-      leaderState.writePipeline.put(
+      long generation = keyspace.judge().generation();
+      writePipeline.put(
           RowKeys.AGING, new ShardRow.RetentionProgress(generation, timer.elapsedMillis(), sweep));
     }
   }
@@ -126,13 +143,13 @@ final class RetentionSweeper {
   }
 
   private void chooseSweepEnd() {
-    long written = leaderState.keyspace.datedIdsWritten();
+    long written = keyspace.datedIdsWritten();
     boolean fromTheStart = sweepFrom.equals(RowKeys.EXPIRING_FROM);
     sweepEnd = fromTheStart && onlyPermanentAt == written ? RowKeys.IDS_FROM : RowKeys.EXPIRING_TO;
     // A scan does not show what is yet to be committed.
     boolean seesAll =
         fromTheStart
-            && leaderState.writePipeline.uncommitted().stream()
+            && writePipeline.uncommitted().stream()
                 .noneMatch(
                     it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent());
     onlyPermanentAt = seesAll ? written : UNKNOWN;
@@ -141,12 +158,12 @@ final class RetentionSweeper {
   void askForPage(Context context) {
     context.send(
         context.self(Table.REPLICA),
-        new Table.Scan(leaderState.reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
+        new Table.Scan(reign, ReadPurpose.SWEEP.id(), sweepFrom, sweepEnd, pageRows));
   }
 
   /** Picks out the old rows of a page. The page may be stale, so they are looked at once more. */
   RowTask.Expiry sift(List<Disk.Row> page, Context context) {
-    VoteEvaluator voteEvaluator = leaderState.keyspace.judge();
+    VoteEvaluator voteEvaluator = keyspace.judge();
     var old = new ArrayList<Bytes>();
     for (Disk.Row row : page) {
       if (row.value() instanceof ShardRow.Tombstone(long since) && voteEvaluator.mayForget(since)) {
@@ -175,17 +192,17 @@ final class RetentionSweeper {
 
   void expire(RowTask.Expiry expiry, Context context) {
     for (Bytes row : expiry.rows()) {
-      if (!leaderState.slotOwnership.owns(RowKeys.slotIn(row))) {
+      if (!slotOwnership.owns(RowKeys.slotIn(row))) {
         continue;
       }
-      switch (leaderState.rowCache.get(row)) {
+      switch (rowCache.get(row)) {
         case ShardRow.OutcomeRecord id -> expireId(row, id, context);
         case ShardRow.Data(VersionedValue versionedValue) ->
             expireDeletion(row, versionedValue, context);
         case null, default -> {}
       }
     }
-    leaderState.rowCache.leave(expiry);
+    rowCache.leave(expiry);
   }
 
   /**
@@ -194,15 +211,15 @@ final class RetentionSweeper {
    */
   private void expireId(Bytes row, ShardRow.OutcomeRecord id, Context context) {
     long until = TransactionIds.deadlineOf(RowKeys.keyIn(row));
-    if (id.permanent() || !leaderState.keyspace.judge().mayForget(id.generation())) {
+    if (id.permanent() || !keyspace.judge().mayForget(id.generation())) {
       return;
     }
     if (until == TransactionIds.NO_DEADLINE) {
       context.mark("counted an id of an earlier release");
-      leaderState.keyspace.makePermanent(row, id);
+      keyspace.makePermanent(row, id);
     } else if (clocks.hasPassed(until)) {
       context.mark("forgot an id");
-      leaderState.keyspace.forgetId(row);
+      keyspace.forgetId(row);
     } else {
       context.mark("kept an id until its deadline");
     }
@@ -210,15 +227,13 @@ final class RetentionSweeper {
 
   /** An undecided attempt still has to write a version above this one, however old it is. */
   private void expireDeletion(Bytes row, VersionedValue versionedValue, Context context) {
-    boolean forget =
-        leaderState.keyspace.judge().mayForget(versionedValue)
-            && !leaderState.lockManager.isInUse(row);
+    boolean forget = keyspace.judge().mayForget(versionedValue) && !lockManager.isInUse(row);
     if (forget) {
       context.mark("forgot a deleted key");
-      leaderState.rowCache.delete(row);
+      rowCache.delete(row);
     }
     if (forget || versionedValue.isPresent()) {
-      leaderState.writePipeline.delete(RowKeys.deletion(RowKeys.keyIn(row)));
+      writePipeline.delete(RowKeys.deletion(RowKeys.keyIn(row)));
     }
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
- * m name           Census, Deed, CopyProgress, Bequest, Inheritance and LatestMove: the shard's own
+ * m name           Key count, Ownership record, CopyProgress, Final chunk, Inheritance and LatestMove: the shard's own
  * s name           Watermarks, Generation, LastLoss, and the progress of upkeep
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
@@ -33,16 +33,19 @@ public final class RowKeys {
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
   static final Bytes THINNED = Bytes.of("st");
-  static final Bytes CENSUS = Bytes.of("mc");
-  static final Bytes DEED = Bytes.of("md");
-  static final Bytes BEQUEST = Bytes.of("mb");
+  static final Bytes KEY_COUNT = Bytes.of("mc");
+  static final Bytes OWNERSHIP = Bytes.of("md");
+  static final Bytes FINAL_CHUNK = Bytes.of("mb");
   static final Bytes INHERITANCE = Bytes.of("mi");
   static final Bytes LATEST_MOVE = Bytes.of("mm");
   static final Bytes COPY_PROGRESS = Bytes.of("mp");
 
-  /** What a new leader reads first. The deed comes before the bequest, which refers to it. */
+  /**
+   * What a new leader reads first. The ownership record comes before the final chunk, which refers
+   * to it.
+   */
   static final List<Bytes> SUMMARY =
-      List.of(WATERMARKS, GENERATION, CENSUS, DEED, BEQUEST, INHERITANCE, LATEST_MOVE);
+      List.of(WATERMARKS, GENERATION, KEY_COUNT, OWNERSHIP, FINAL_CHUNK, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
   static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Require;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -9,8 +10,8 @@ import java.util.OptionalLong;
  * whose turn it is.
  */
 final class RowLock {
-  /** A ticket, with its need of this row. */
-  record Party(PendingRequest ticket, LockRequest need) {}
+  /** A request, with its need of this row. */
+  record Party(PendingRequest request, LockRequest need) {}
 
   /** The row as it is without its holders' changes, and the generation of the moment. */
   record Key(OptionalLong number, long generation) {}
@@ -21,7 +22,7 @@ final class RowLock {
   final List<Party> waiters = new ArrayList<>();
 
   /** The reads that wait. They take no turn, and keep nobody from voting. */
-  final List<PendingRequest> glances = new ArrayList<>();
+  final List<PendingRequest> waitingReads = new ArrayList<>();
 
   /** What all the holders have in common, while there are any. */
   private LockRequest.Mode mode;
@@ -83,13 +84,13 @@ final class RowLock {
     return false;
   }
 
-  /** Whether letting a ticket hold the row now would make an older one wait longer. */
+  /** Whether letting a request hold the row now would make an older one wait longer. */
   boolean delaysElder(PendingRequest pendingRequest, LockRequest lockRequest, Key key) {
     LockRequest.Mode wanted = lockRequest.modeOn(key.number());
     boolean debitsFirst = lockRequest.isDebit() && isShort(key);
     for (Party waiter : waiters) {
       LockRequest elder = waiter.need();
-      if (!waiter.ticket().rank.isOlderThan(pendingRequest.rank)) {
+      if (!waiter.request().rank.isOlderThan(pendingRequest.rank)) {
         return false;
       }
       boolean helps =
@@ -118,12 +119,13 @@ final class RowLock {
   List<PendingRequest> youngerObstacles(Key key) {
     for (Party waiter : waiters) {
       if (!admits(waiter.need(), key) || withholds(waiter.need(), key)) {
-        PendingRequest.Rank oldest = waiter.ticket().rank;
+        PendingRequest.Rank oldest = waiter.request().rank;
         boolean amongAdds =
             mode == LockRequest.Mode.ADD && waiter.need().mode() == LockRequest.Mode.ADD;
         return holders.stream()
-            .map(Party::ticket)
-            .filter(it -> (it.told || !amongAdds) && !it.wounded && oldest.isOlderThan(it.rank))
+            .map(Party::request)
+            .filter(
+                it -> (it.replySent || !amongAdds) && !it.wounded && oldest.isOlderThan(it.rank))
             .toList();
       }
     }
@@ -155,18 +157,21 @@ final class RowLock {
     creditsAreDue |=
         !waiters.isEmpty()
             && waiters.getFirst().need().isCredit()
-            && waiters.getFirst().ticket().isOverdue();
+            && waiters.getFirst().request().isOverdue();
   }
 
   void release(Party party) {
-    holders.remove(party);
+    Require.that(holders.remove(party), "only a holder releases a row");
     heldDelta -= party.need().delta();
     heldDebits -= party.need().debit();
+    Require.that(
+        !holders.isEmpty() || (heldDelta == 0 && heldDebits == 0),
+        "a row without holders has nothing in escrow");
   }
 
   void enqueue(Party party) {
     int place = waiters.size();
-    while (place > 0 && party.ticket().rank.isOlderThan(waiters.get(place - 1).ticket().rank)) {
+    while (place > 0 && party.request().rank.isOlderThan(waiters.get(place - 1).request().rank)) {
       place--;
     }
     waiters.add(place, party);
@@ -175,20 +180,20 @@ final class RowLock {
   }
 
   void dequeue(Party party) {
-    waiters.remove(party);
+    Require.that(waiters.remove(party), "only a waiter leaves a queue");
     waitingDelta -= party.need().delta();
     waitingDebits -= party.need().isDebit() ? 1 : 0;
   }
 
   boolean isIdle() {
-    return holders.isEmpty() && waiters.isEmpty() && glances.isEmpty();
+    return holders.isEmpty() && waiters.isEmpty() && waitingReads.isEmpty();
   }
 
   /** Whether a holder is so late that no read can expect the row to be certain soon. */
   boolean isStuck() {
     for (Party holder : holders) {
-      if (holder.ticket().told) {
-        return holder.ticket().isOverdue();
+      if (holder.request().replySent) {
+        return holder.request().isOverdue();
       }
     }
     return false;
@@ -198,7 +203,7 @@ final class RowLock {
   boolean isUncertain() {
     if (mode != LockRequest.Mode.READ) {
       for (Party holder : holders) {
-        if (holder.ticket().told) {
+        if (holder.request().replySent) {
           return true;
         }
       }

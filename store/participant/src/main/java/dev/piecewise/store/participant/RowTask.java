@@ -17,7 +17,7 @@ sealed interface RowTask
   }
 
   /**
-   * A coordinator or a fellow shard wants a vote, even if it has to be a refusal.
+   * A coordinator or a peer shard wants a vote, even if it has to be a refusal.
    *
    * @param slots those of all the attempt's parts, or none if the asker has not named them
    */
@@ -35,10 +35,11 @@ sealed interface RowTask
   }
 
   /** An attempt that an earlier leader left undecided takes its locks again. */
-  record Recovery(PendingRequest ticket, ShardRow.Prepared undecided, int seat) implements RowTask {
+  record Recovery(PendingRequest request, ShardRow.Prepared undecided, int seat)
+      implements RowTask {
     @Override
     public List<Bytes> rows() {
-      return ticket.rows();
+      return request.rows();
     }
   }
 

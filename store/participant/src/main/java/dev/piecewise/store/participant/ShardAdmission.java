@@ -1,14 +1,15 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 
-/** Counts the work that a leader has taken on, so that it can turn more away at the door. */
+/** Counts the work that a leader has taken on, so that it can turn more away before it begins. */
 final class ShardAdmission {
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final ParticipantSettings.Limits limits;
-  private int tickets;
-  private long ticketBytes;
+  private int requests;
+  private long requestBytes;
 
   ShardAdmission(
       RowCache rowCache, WritePipeline writePipeline, ParticipantSettings.Limits limits) {
@@ -18,18 +19,18 @@ final class ShardAdmission {
   }
 
   boolean hasRoomForNewWork() {
-    return tickets + writePipeline.heldMessages() < limits.requests()
-        && ticketBytes + writePipeline.heldBytes() < limits.requestBytes()
+    return requests + writePipeline.heldMessages() < limits.requests()
+        && requestBytes + writePipeline.heldBytes() < limits.requestBytes()
         && rowCache.heldBytes() < 2 * limits.requestBytes();
   }
 
-  /** Whether there is room for a ticket, both in this shard and on its node. */
+  /** Whether there is room for a request, both in this shard and on its node. */
   boolean hasRoomFor(PendingRequest pendingRequest, Context context) {
     return hasRoomForNewWork() && context.tryToReserve(Participant.MEMORY, bytesOf(pendingRequest));
   }
 
   long heldBytes() {
-    return ticketBytes + writePipeline.heldBytes() + rowCache.heldBytes();
+    return requestBytes + writePipeline.heldBytes() + rowCache.heldBytes();
   }
 
   /**
@@ -40,10 +41,12 @@ final class ShardAdmission {
     return rowCache.loadingTasks() + writePipeline.heldMessages() < 2 * limits.requests();
   }
 
-  /** Whether every count is back at zero. One that leaked would in time shut the door for good. */
+  /**
+   * Whether every count is back at zero. One that leaked would in time refuse all work for good.
+   */
   boolean isAtRest() {
-    return tickets == 0
-        && ticketBytes == 0
+    return requests == 0
+        && requestBytes == 0
         && writePipeline.heldMessages() == 0
         && writePipeline.heldBytes() == 0
         && rowCache.loadingTasks() == 0
@@ -52,13 +55,14 @@ final class ShardAdmission {
   }
 
   void begin(PendingRequest pendingRequest) {
-    tickets++;
-    ticketBytes += bytesOf(pendingRequest);
+    requests++;
+    requestBytes += bytesOf(pendingRequest);
   }
 
   void finish(PendingRequest pendingRequest) {
-    tickets--;
-    ticketBytes -= bytesOf(pendingRequest);
+    requests--;
+    requestBytes -= bytesOf(pendingRequest);
+    Require.that(requests >= 0 && requestBytes >= 0, "a request finishes once, after it has begun");
     rowCache.leave(pendingRequest);
   }
 

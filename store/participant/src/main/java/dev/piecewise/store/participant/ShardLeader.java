@@ -14,20 +14,30 @@ import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** A leader, from the table's word that it leads until the table's word that it does not. */
+/**
+ * A leader, from the table's word that it leads until the table's word that it does not. It builds
+ * its parts, gives each the others that it needs, and passes every input to the part that takes it.
+ */
 final class ShardLeader {
-  private final LeaderState leaderState;
+  private final int shard;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final RowCache rowCache;
+  private final SplitCheckpoint splitCheckpoint;
+  private final Keyspace keyspace;
+  private final LockManager lockManager;
+  private final VerifiedRecoveryPoints verifiedRecoveryPoints;
+  private final DeferredVoteReplies deferredVoteReplies;
+  private final ShardAdmission shardAdmission;
+  private final LargeValueLoader largeValueLoader;
   private final PreparedTransactions preparedTransactions;
   private final VoteGarbageCollector voteGarbageCollector;
   private final PartialVoteCollector partialVoteCollector;
@@ -41,83 +51,165 @@ final class ShardLeader {
   private final OutcomeSearch outcomeSearch;
   private final NewAttemptFilter newAttemptFilter = new NewAttemptFilter();
   private final CommitStallDetector commitStallDetector;
+  private final LeaderRecovery recovery;
+  private final ReconciliationHandler reconciliationHandler;
+  private final ClockSkewHints clockSkewHints;
   private final Duration patrolPeriod;
-  private final List<Bytes> summary = new ArrayList<>(RowKeys.SUMMARY);
 
   /** Empty if ids are kept for ever. */
   private final Optional<RetentionSweeper> aging;
 
-  /** Whether the table must be mended before anything is recovered from it. */
-  private boolean torn;
-
-  private boolean undecidedScanned;
-  private int recoveriesLeft;
   private boolean batchesDue;
   private boolean patrolDue;
-  private long latestBirthMillis = Long.MIN_VALUE;
 
-  /** Who has been told of a birth since this one. In a backlog, every prepare is old. */
-  private final Set<Ref<Shard.Reply>> toldOfBirth = new HashSet<>();
-
-  private long toldBirthMillis = Long.MIN_VALUE;
-
-  ShardLeader(LeaderState leaderState, ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+  ShardLeader(
+      int shard,
+      Optional<SlotRange> foundedWith,
+      ShardMap map,
+      Table.BecameLeader leadership,
+      String fetcher,
+      ParticipantSettings participantSettings) {
+    this.shard = shard;
+    long reign = leadership.reign();
+    long forcedAt = leadership.start().forcedAt();
+    writePipeline =
+        new WritePipeline(reign, leadership.start(), participantSettings.limits().batchBytes());
+    slotOwnership = new SlotOwnership(foundedWith, map, writePipeline);
+    rowCache = new RowCache(reign, writePipeline, participantSettings.limits().inlineBytes());
+    splitCheckpoint = new SplitCheckpoint(writePipeline, participantSettings.copying());
+    keyspace =
+        new Keyspace(
+            rowCache, writePipeline, splitCheckpoint, participantSettings.generationsKept());
+    lockManager = new LockManager(rowCache, participantSettings);
+    verifiedRecoveryPoints =
+        new VerifiedRecoveryPoints(
+            shard, reign, writePipeline, slotOwnership, fetcher, participantSettings);
+    deferredVoteReplies =
+        new DeferredVoteReplies(writePipeline, lockManager, verifiedRecoveryPoints);
+    shardAdmission = new ShardAdmission(rowCache, writePipeline, participantSettings.limits());
+    largeValueLoader =
+        new LargeValueLoader(reign, rowCache, writePipeline, lockManager, participantSettings);
+    var relay = new FollowerRelay.Sender(shard, slotOwnership, writePipeline);
     int pageRows = participantSettings.limits().pageRows();
-    preparedTransactions = new PreparedTransactions(leaderState, participantSettings);
+    preparedTransactions =
+        new PreparedTransactions(
+            writePipeline,
+            slotOwnership,
+            rowCache,
+            keyspace,
+            lockManager,
+            deferredVoteReplies,
+            shardAdmission,
+            relay,
+            participantSettings);
     partialVoteCollector =
-        new PartialVoteCollector(leaderState, preparedTransactions, participantSettings);
+        new PartialVoteCollector(
+            reign, writePipeline, slotOwnership, relay, preparedTransactions, participantSettings);
     voteGarbageCollector =
         new VoteGarbageCollector(
-            leaderState, preparedTransactions, partialVoteCollector, participantSettings);
+            writePipeline,
+            slotOwnership,
+            relay,
+            preparedTransactions,
+            partialVoteCollector,
+            participantSettings);
     prepareHandler =
         new PrepareHandler(
-            leaderState,
+            writePipeline,
+            slotOwnership,
+            rowCache,
+            keyspace,
+            lockManager,
+            deferredVoteReplies,
+            shardAdmission,
+            largeValueLoader,
             preparedTransactions,
             voteGarbageCollector,
             partialVoteCollector,
             participantSettings);
-    keyScans = new KeyScans(leaderState, preparedTransactions, pageRows);
+    keyScans =
+        new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
     splitSender =
         new SplitSender(
-            leaderState,
+            shard,
+            reign,
+            writePipeline,
+            slotOwnership,
+            splitCheckpoint,
+            keyspace,
+            deferredVoteReplies,
             prepareHandler,
             preparedTransactions,
             voteGarbageCollector,
             partialVoteCollector,
             participantSettings);
-    splitReceiver = new SplitReceiver(leaderState);
-    moveHandler = new MoveHandler(leaderState);
-    clocks =
-        new ClockQuorum(leaderState.slotOwnership, participantSettings.limits().waitersPerKey());
+    splitReceiver = new SplitReceiver(writePipeline, slotOwnership, shardAdmission);
+    moveHandler = new MoveHandler(shard, reign, writePipeline);
+    clocks = new ClockQuorum(slotOwnership, participantSettings.limits().waitersPerKey());
     aging =
         participantSettings
             .retention()
-            .map(_ -> new RetentionSweeper(leaderState, clocks, participantSettings));
-    splitChildRecovery = new SplitChildRecovery(leaderState, pageRows);
-    outcomeSearch = new OutcomeSearch(leaderState, pageRows);
-    commitStallDetector =
-        new CommitStallDetector(leaderState.writePipeline, participantSettings.patience());
+            .map(
+                _ ->
+                    new RetentionSweeper(
+                        reign,
+                        writePipeline,
+                        slotOwnership,
+                        rowCache,
+                        keyspace,
+                        lockManager,
+                        clocks,
+                        participantSettings));
+    splitChildRecovery = new SplitChildRecovery(reign, writePipeline, slotOwnership, pageRows);
+    outcomeSearch = new OutcomeSearch(reign, writePipeline, slotOwnership, pageRows);
+    commitStallDetector = new CommitStallDetector(writePipeline, participantSettings.patience());
+    recovery =
+        new LeaderRecovery(
+            reign,
+            writePipeline,
+            slotOwnership,
+            splitCheckpoint,
+            keyspace,
+            shardAdmission,
+            forcedAt,
+            splitReceiver,
+            splitChildRecovery,
+            participantSettings.upkeep().isPresent());
+    reconciliationHandler =
+        new ReconciliationHandler(
+            shard,
+            writePipeline,
+            slotOwnership,
+            keyspace,
+            verifiedRecoveryPoints,
+            forcedAt,
+            preparedTransactions,
+            voteGarbageCollector,
+            partialVoteCollector,
+            splitSender,
+            splitReceiver,
+            splitChildRecovery,
+            outcomeSearch);
+    clockSkewHints = new ClockSkewHints(lockManager);
     patrolPeriod = participantSettings.patience().patrol();
-    participantSettings.upkeep().ifPresent(_ -> summary.addAll(RowKeys.UPKEEP));
   }
 
   void begin(Context context) {
-    firstQueries().forEach(query -> context.send(context.self(Table.REPLICA), query));
+    recovery.begin(context);
   }
 
   void onTorn() {
-    torn = true;
+    recovery.onTorn();
   }
 
   /** Whether it owns slots, and holds every lock again that earlier leaders granted. */
   boolean isServing() {
-    return isRecovered() && leaderState.slotOwnership.ownsAny();
+    return recovery.isDone() && slotOwnership.ownsAny();
   }
 
-  /** Whether it is a child that has yet to take the last parcel of its split. */
+  /** Whether it is a child that has yet to take the last chunk of its split. */
   boolean awaitsSlots() {
-    return isRecovered() && !leaderState.slotOwnership.ownsAny();
+    return recovery.isDone() && !slotOwnership.ownsAny();
   }
 
   /** A child's clients learn of it just before it has its slots. They wait for them here. */
@@ -130,24 +222,24 @@ final class ShardLeader {
             || message instanceof Reconciliation.NoteLoss
             || message instanceof Resharding.Move
             || message instanceof Resharding.QuerySize;
-    return needsNoSlots ? isRecovered() : isServing();
+    return needsNoSlots ? recovery.isDone() : isServing();
   }
 
   void learn(ShardMap news, Context context) {
-    leaderState.slotOwnership.learn(news);
-    leaderState.verifiedRecoveryPoints.onMapChanged(context);
-    if (isServing() && leaderState.slotOwnership.isFenced()) {
+    slotOwnership.learn(news);
+    verifiedRecoveryPoints.onMapChanged(context);
+    if (isServing() && slotOwnership.isFenced()) {
       prepareHandler.turnAwayStrays(context);
       moveOn(context);
     }
   }
 
   Optional<SlotRange> servedSlots() {
-    return isServing() ? Optional.of(leaderState.slotOwnership.slots()) : Optional.empty();
+    return isServing() ? Optional.of(slotOwnership.slots()) : Optional.empty();
   }
 
   boolean isAtRest() {
-    return leaderState.shardAdmission.isAtRest();
+    return shardAdmission.isAtRest();
   }
 
   Participant.Status status() {
@@ -157,7 +249,7 @@ final class ShardLeader {
         preparedTransactions.inDoubt(),
         preparedTransactions.orphaned(),
         prepareHandler.waiters(),
-        leaderState.keyspace.count().permanentIds());
+        keyspace.count().permanentIds());
   }
 
   void take(Shard.Request request, Context context) {
@@ -165,7 +257,7 @@ final class ShardLeader {
       case Shard.Prepare prepare -> admit(PendingRequest.of(prepare), context);
       case Shard.Read read -> admit(PendingRequest.of(read), context);
       case Shard.Expire expire -> {
-        if (leaderState.keyspace.judge().hasExpired(expire.untilMillis())) {
+        if (keyspace.judge().hasExpired(expire.untilMillis())) {
           admit(PendingRequest.of(expire.lookup()), context);
         } else {
           clocks.await(expire, context);
@@ -173,30 +265,29 @@ final class ShardLeader {
         }
       }
       case Shard.Decide decide -> {
-        if (!holdsKeys(decide.attempt())
-            || leaderState.verifiedRecoveryPoints.admits(decide, context)) {
+        if (!holdsKeys(decide.attempt()) || verifiedRecoveryPoints.admits(decide, context)) {
           prepareHandler.abandon(decide.attempt());
           preparedTransactions.dropResults(decide.attempt(), context);
           preparedTransactions.decide(decide.attempt(), decide.commit(), context);
-        } else if (leaderState.verifiedRecoveryPoints.lacksRouteFor(decide)) {
+        } else if (verifiedRecoveryPoints.lacksRouteFor(decide)) {
           preparedTransactions.hurry(decide.attempt(), context);
         }
       }
       case Shard.Withdraw(var attemptId, int slot, var client) -> {
-        if (accepts(client, slot, leaderState.shardAdmission.hasRoomToResolve(), context)) {
+        if (accepts(client, slot, shardAdmission.hasRoomToResolve(), context)) {
           start(new RowTask.Challenge(attemptId, slot, true, client, List.of()), context);
         }
       }
       case Shard.Scan scan ->
           survey(scan, scan.client(), ScanCursors.slotOf(scan.cursor()), context);
-      case Shard.Count count when leaderState.slotOwnership.isFenced() ->
-          // The census still includes the keys of the fenced slots.
+      case Shard.Count count when slotOwnership.isFenced() ->
+          // The key count still includes the keys of the fenced slots.
           accepts(count.client(), count.slot(), false, context);
       case Shard.Count count -> survey(count, count.client(), count.slot(), context);
       case Shard.Probe(var client) -> {
         int node = context.self().node();
         int leader = commitStallDetector.probed() ? Shard.NO_LEADER : node;
-        context.send(client, new Shard.Leader(leaderState.shard, node, leader));
+        context.send(client, new Shard.Leader(shard, node, leader));
       }
     }
     moveOn(context);
@@ -208,20 +299,19 @@ final class ShardLeader {
       case PeerShard.QueryVoteWithSlots(var queryVote, var slots) ->
           resolve(queryVote, slots, context);
       case PeerShard.QueryDecidedRange queryDecidedRange -> {
-        if (leaderState.shardAdmission.hasRoomToResolve()) {
+        if (shardAdmission.hasRoomToResolve()) {
           voteGarbageCollector.asked(queryDecidedRange);
         }
       }
       case PeerShard.DecidedRange decidedRange ->
           partialVoteCollector.heard(decidedRange, voteGarbageCollector.forgottenBelow());
       case PeerShard.Seal seal -> {
-        if (leaderState.shardAdmission.hasRoomToResolve()) {
+        if (shardAdmission.hasRoomToResolve()) {
           voteGarbageCollector.asked(seal);
         }
       }
       case PeerShard.VoteReport voteReport -> {
-        if (holdsKeys(voteReport.attempt())
-            && leaderState.verifiedRecoveryPoints.admits(voteReport, context)) {
+        if (holdsKeys(voteReport.attempt()) && verifiedRecoveryPoints.admits(voteReport, context)) {
           preparedTransactions.heard(voteReport, context);
         }
       }
@@ -234,7 +324,7 @@ final class ShardLeader {
   }
 
   void take(Resharding.Order order, Context context) {
-    if (!leaderState.shardAdmission.hasRoomToResolve()) {
+    if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
     switch (order) {
@@ -242,7 +332,7 @@ final class ShardLeader {
       case Resharding.Split split -> splitSender.take(split, context);
       case Resharding.CancelSplit off -> splitSender.take(off, context);
       case Resharding.QuerySize(var director) ->
-          leaderState.writePipeline.sendOnceDurable(director, weight(context));
+          writePipeline.sendOnceDurable(director, weight(context));
       case Resharding.ShardMapUpdate _ -> {}
     }
     moveOn(context);
@@ -252,14 +342,13 @@ final class ShardLeader {
     switch (message) {
       case SplitTransfer.ChunkAck chunkAck -> {
         // A split that can still be called off must not depend on its child.
-        if (!splitSender.isEndedBy(chunkAck)
-            || leaderState.verifiedRecoveryPoints.admits(chunkAck, context)) {
+        if (!splitSender.isEndedBy(chunkAck) || verifiedRecoveryPoints.admits(chunkAck, context)) {
           splitSender.take(chunkAck, context);
         }
       }
       case SplitTransfer.Mismatch mismatch -> splitSender.take(mismatch, context);
       case SplitTransfer.CheckPosition check -> {
-        if (leaderState.shardAdmission.hasRoomToResolve()) {
+        if (shardAdmission.hasRoomToResolve()) {
           splitReceiver.check(check);
         }
       }
@@ -269,11 +358,11 @@ final class ShardLeader {
         }
       }
       case SplitTransfer.SplitChunk splitChunk -> {
-        if ((!splitChunk.last() || leaderState.verifiedRecoveryPoints.admits(splitChunk, context))
+        if ((!splitChunk.last() || verifiedRecoveryPoints.admits(splitChunk, context))
             && !splitChildRecovery.isUnderWay()
             && splitReceiver.take(splitChunk, context)) {
           context.mark("inherited slots");
-          recoverAgain(context);
+          recovery.beginAgain(context);
         }
       }
     }
@@ -281,49 +370,35 @@ final class ShardLeader {
   }
 
   void take(RecoveryPointCheck.Question question, Context context) {
-    if (leaderState.shardAdmission.hasRoomToResolve()) {
-      leaderState.writePipeline.sendOnceConfirmed(
+    if (shardAdmission.hasRoomToResolve()) {
+      writePipeline.sendOnceConfirmed(
           question.fetcher(),
           new RecoveryPointCheck.Answer(
-              question.incarnation(),
-              question.number(),
-              leaderState.writePipeline.recoveryPoint()));
+              question.incarnation(), question.number(), writePipeline.recoveryPoint()));
     }
     moveOn(context);
   }
 
   /** Returns the messages that have waited for this answer. */
   List<Object> take(RecoveryPointCheck.Verified answer, Context context) {
-    List<Object> released = leaderState.verifiedRecoveryPoints.heard(answer, context);
+    List<Object> released = verifiedRecoveryPoints.heard(answer, context);
+    deferredVoteReplies.stir();
     moveOn(context);
     return released;
   }
 
   /** Returns the shards that lack what it has acted on, even if it has yet to log that. */
   List<Integer> invalidate(List<LogExtent> ends) {
-    ends.forEach(end -> leaderState.verifiedRecoveryPoints.invalidate(end.shard()));
-    return ends.stream()
-        .filter(leaderState.writePipeline::dependsOnMoreThan)
-        .map(LogExtent::shard)
-        .toList();
+    ends.forEach(end -> verifiedRecoveryPoints.invalidate(end.shard()));
+    return ends.stream().filter(writePipeline::dependsOnMoreThan).map(LogExtent::shard).toList();
   }
 
   void take(Reconciliation.Order order, Context context) {
-    if (!leaderState.shardAdmission.hasRoomToResolve()) {
+    if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
-    switch (order) {
-      case Reconciliation.Inspect inspect -> inspect(inspect, context);
-      case Reconciliation.HandOver(var range) -> splitSender.handOver(range, context);
-      case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
-      case Reconciliation.NoteLoss(long name) ->
-          leaderState.keyspace.noteLoss(name, leaderState.forcedAt);
-      case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
-      case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
-        context.mark(commit ? "was forced to commit" : "was forced to abort");
-        preparedTransactions.decide(attemptId, commit, context);
-      }
-    }
+    reconciliationHandler.take(order, context);
+
     moveOn(context);
   }
 
@@ -339,31 +414,27 @@ final class ShardLeader {
   }
 
   void written(long number, Context context) {
-    Map<Bytes, Disk.Change> changes = leaderState.writePipeline.written(number, context);
+    Map<Bytes, Disk.Change> changes = writePipeline.written(number, context);
     commitStallDetector.end();
-    leaderState.deferredVoteReplies.written(number, context);
-    leaderState.rowCache.written(number, changes.keySet());
+    deferredVoteReplies.written(number, context);
+    rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
     moveHandler.written(number, context);
     moveOn(context);
   }
 
   void confirmed(long number, Context context) {
-    leaderState.writePipeline.confirmed(number, context);
+    writePipeline.confirmed(number, context);
     moveOn(context);
   }
 
   void found(ReadPurpose readPurpose, List<Disk.Row> rows, Context context) {
     switch (readPurpose) {
       case SUMMARY -> recoverSummary(rows, context);
-      case UNDECIDED -> recoverUndecided(rows, context);
-      case LOAD ->
-          leaderState.rowCache.loaded(rows).forEach(rowTask -> runOrFetch(rowTask, context));
+      case UNDECIDED -> recovery.recoverUndecided(rows, context).forEach(it -> start(it, context));
+      case LOAD -> rowCache.loaded(rows).forEach(rowTask -> runOrFetch(rowTask, context));
       case BODIES ->
-          leaderState
-              .largeValueLoader
-              .fetched(rows, context)
-              .forEach(rowTask -> run(rowTask, context));
+          largeValueLoader.fetched(rows, context).forEach(rowTask -> run(rowTask, context));
       case SCAN -> keyScans.scanned(rows, context);
       case SWEEP -> start(aging.orElseThrow().sift(rows, context), context);
       case VOTES ->
@@ -372,7 +443,7 @@ final class ShardLeader {
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
       case ADOPTION -> {
         if (splitChildRecovery.found(rows, context)) {
-          recoverAgain(context);
+          recovery.beginAgain(context);
         }
       }
     }
@@ -408,40 +479,20 @@ final class ShardLeader {
   }
 
   private void resolve(PeerShard.QueryVote it, List<Integer> slots, Context context) {
-    if (leaderState.shardAdmission.hasRoomToResolve()) {
+    if (shardAdmission.hasRoomToResolve()) {
       start(
           new RowTask.Challenge(it.attempt(), it.slot(), it.insists(), it.asker(), slots), context);
     }
   }
 
-  /**
-   * Newcomers from a clock that lags would pass the waiters from any other, without end. Ages
-   * matter only on keys that someone else holds or waits for.
-   */
-  private void compareBirth(PendingRequest pendingRequest, Context context) {
-    if (pendingRequest.spansShards()) {
-      long born = pendingRequest.rank.age().bornMillis();
-      latestBirthMillis = Math.max(latestBirthMillis, born);
-      if (latestBirthMillis > toldBirthMillis + TransactionAge.TOLERANCE_MILLIS) {
-        toldBirthMillis = latestBirthMillis;
-        toldOfBirth.clear();
-      }
-      if (latestBirthMillis - born > TransactionAge.TOLERANCE_MILLIS
-          && pendingRequest.rows().stream().anyMatch(leaderState.lockManager::isInUse)
-          && toldOfBirth.add(pendingRequest.client)) {
-        context.send(pendingRequest.client, new Shard.ClockHint(latestBirthMillis));
-      }
-    }
-  }
-
   private void admit(PendingRequest pendingRequest, Context context) {
-    compareBirth(pendingRequest, context);
+    clockSkewHints.compareBirth(pendingRequest, context);
     boolean room =
-        leaderState.shardAdmission.hasRoomFor(pendingRequest, context)
+        shardAdmission.hasRoomFor(pendingRequest, context)
             && (pendingRequest.isRead() || !splitSender.isBehind());
     if (accepts(
         pendingRequest.client, RowKeys.slotIn(pendingRequest.rows().getFirst()), room, context)) {
-      leaderState.shardAdmission.begin(pendingRequest);
+      shardAdmission.begin(pendingRequest);
       prepareHandler.expect(pendingRequest);
       start(pendingRequest, context);
     }
@@ -452,8 +503,8 @@ final class ShardLeader {
     for (Shard.Expire expire : clocks.takeDecided()) {
       if (clocks.hasPassed(expire.untilMillis())) {
         context.mark("expired a deadline");
-        leaderState.keyspace.expire(expire.untilMillis());
-        leaderState.writePipeline.keepReadsBehind();
+        keyspace.expire(expire.untilMillis());
+        writePipeline.keepReadsBehind();
       } else {
         context.mark("kept a deadline open");
       }
@@ -462,68 +513,36 @@ final class ShardLeader {
   }
 
   private void survey(Shard.Request request, Ref<Shard.Reply> client, int slot, Context context) {
-    if (accepts(client, slot, leaderState.shardAdmission.hasRoomForNewWork(), context)) {
+    if (accepts(client, slot, shardAdmission.hasRoomForNewWork(), context)) {
       keyScans.add(request);
     }
   }
 
   private boolean accepts(Ref<Shard.Reply> client, int slot, boolean room, Context context) {
-    boolean owned = leaderState.slotOwnership.owns(slot);
-    if (!owned && leaderState.shardAdmission.hasRoomToResolve()) {
-      leaderState.slotOwnership.reroute(slot, client);
+    boolean owned = slotOwnership.owns(slot);
+    if (!owned && shardAdmission.hasRoomToResolve()) {
+      slotOwnership.reroute(slot, client);
     } else if (!room) {
       context.mark("overloaded");
-      context.send(client, new Shard.Overloaded(leaderState.shard));
+      context.send(client, new Shard.Overloaded(shard));
     }
     return owned && room;
   }
 
   private Resharding.SizeReport weight(Context context) {
     return new Resharding.SizeReport(
-        leaderState.shard,
+        shard,
         context.self().node(),
-        leaderState.slotOwnership.ownsAny()
-            ? Optional.of(leaderState.slotOwnership.slots())
-            : Optional.empty(),
-        leaderState.keyspace.keys(),
+        slotOwnership.ownsAny() ? Optional.of(slotOwnership.slots()) : Optional.empty(),
+        keyspace.keys(),
         splitSender.keysCopied());
-  }
-
-  private void inspect(Reconciliation.Inspect order, Context context) {
-    // A forced log goes on without a rollback check.
-    leaderState.verifiedRecoveryPoints.invalidateAll();
-    boolean owner = leaderState.slotOwnership.ownsAny();
-    if (owner) {
-      voteGarbageCollector.restoreSeal(order.forgottenBelow(), context);
-      splitSender.checkChild(context);
-    }
-    leaderState.writePipeline.sendOnceConfirmed(
-        order.reconciler(),
-        new Reconciliation.State(
-            order.round(),
-            leaderState.shard,
-            owner ? Optional.of(leaderState.slotOwnership.heldSlots()) : Optional.empty(),
-            owner ? leaderState.slotOwnership.splitPoints() : List.of(),
-            leaderState.slotOwnership.rangeStarts(),
-            splitReceiver.epoch(),
-            splitSender.isTransferring(),
-            Math.max(voteGarbageCollector.forgottenBelow(), partialVoteCollector.thinnedBelow()),
-            preparedTransactions.possibleOrphans(order.forgottenBelow()),
-            preparedTransactions.oldestOrphans()));
-  }
-
-  /** The table is about to own slots, and is then like that of a shard whose leader has died. */
-  private void recoverAgain(Context context) {
-    undecidedScanned = false;
-    firstQueries()
-        .forEach(it -> leaderState.writePipeline.sendOnceDurable(context.self(Table.REPLICA), it));
   }
 
   private void start(RowTask rowTask, Context context) {
     if (rowTask.votesOn().filter(newAttemptFilter::meet).isPresent()) {
-      leaderState.rowCache.knowAbsent(rowTask.rows().getLast());
+      rowCache.knowAbsent(rowTask.rows().getLast());
     }
-    if (leaderState.rowCache.enter(rowTask)) {
+    if (rowCache.enter(rowTask)) {
       runOrFetch(rowTask, context);
     }
   }
@@ -532,7 +551,7 @@ final class ShardLeader {
     boolean onlyAnswered =
         rowTask instanceof PendingRequest pendingRequest
             && !prepareHandler.mayNeedVote(pendingRequest);
-    if (onlyAnswered || !leaderState.largeValueLoader.enqueue(rowTask)) {
+    if (onlyAnswered || !largeValueLoader.enqueue(rowTask)) {
       run(rowTask, context);
     }
   }
@@ -543,28 +562,13 @@ final class ShardLeader {
       case RowTask.Challenge challenge -> prepareHandler.challenge(challenge, context);
       case RowTask.Expiry expiry -> {
         aging.orElseThrow().expire(expiry, context);
-        leaderState.writePipeline.keepReadsBehind();
+        writePipeline.keepReadsBehind();
       }
-      case RowTask.Recovery recovery -> {
-        preparedTransactions.recover(recovery, context);
-        recoveriesLeft--;
+      case RowTask.Recovery attempt -> {
+        preparedTransactions.recover(attempt, context);
+        recovery.onAttemptRecovered();
       }
     }
-  }
-
-  private List<Table.Request> firstQueries() {
-    return List.of(
-        new Table.Read(leaderState.reign, ReadPurpose.SUMMARY.id(), summary),
-        new Table.Scan(
-            leaderState.reign,
-            ReadPurpose.UNDECIDED.id(),
-            RowKeys.UNDECIDED_FROM,
-            RowKeys.UNDECIDED_TO,
-            Integer.MAX_VALUE));
-  }
-
-  private boolean isRecovered() {
-    return undecidedScanned && recoveriesLeft == 0;
   }
 
   private void recoverSummary(List<Disk.Row> rows, Context context) {
@@ -575,16 +579,15 @@ final class ShardLeader {
           voteGarbageCollector.recover(watermarks);
           newAttemptFilter.recover(watermarks);
         }
-        case ShardRow.Generation generation -> leaderState.keyspace.recover(generation);
+        case ShardRow.Generation generation -> keyspace.recover(generation);
         case ShardRow.RetentionProgress progress -> aging.ifPresent(it -> it.recover(progress));
         case ShardRow.VoteGcProgress progress -> voteGarbageCollector.recover(progress);
         case ShardRow.PartialGcProgress partialGcProgress ->
             partialVoteCollector.recover(partialGcProgress);
-        case ShardRow.LastLoss loss -> leaderState.keyspace.recover(loss);
-        case ShardRow.KeyCount keyCount -> leaderState.keyspace.recover(keyCount);
-        case ShardRow.OwnershipRecord ownershipRecord ->
-            leaderState.slotOwnership.recover(ownershipRecord);
-        case ShardRow.CopyProgress progress -> leaderState.splitCheckpoint.recover(progress);
+        case ShardRow.LastLoss loss -> keyspace.recover(loss);
+        case ShardRow.KeyCount keyCount -> keyspace.recover(keyCount);
+        case ShardRow.OwnershipRecord ownershipRecord -> slotOwnership.recover(ownershipRecord);
+        case ShardRow.CopyProgress progress -> splitCheckpoint.recover(progress);
         case ShardRow.FinalSplitChunk finalSplitChunk ->
             splitSender.recover(finalSplitChunk, context);
         case ShardRow.LastReceivedChunk lastReceivedChunk ->
@@ -595,31 +598,6 @@ final class ShardLeader {
     }
   }
 
-  private void recoverUndecided(List<Disk.Row> rows, Context context) {
-    if (torn) {
-      torn = false;
-      leaderState.splitCheckpoint.drop();
-      if (leaderState.slotOwnership.ownsAny()) {
-        splitChildRecovery.mend(context);
-        return;
-      }
-      splitReceiver.onTorn();
-      leaderState.writePipeline.delete(Table.TORN);
-    }
-    undecidedScanned = true;
-    if (!leaderState.slotOwnership.ownsAny()) {
-      return;
-    }
-    leaderState.keyspace.noteForced(leaderState.forcedAt);
-    recoveriesLeft = rows.size();
-    for (Disk.Row row : rows) {
-      var prepared = (ShardRow.Prepared) row.value();
-      PendingRequest pendingRequest = PendingRequest.of(prepared);
-      leaderState.shardAdmission.begin(pendingRequest);
-      start(new RowTask.Recovery(pendingRequest, prepared, RowKeys.seatIn(row.key())), context);
-    }
-  }
-
   /**
    * Ends a round of inputs. Unless a key falls free, the queues move only here: a hot key changes
    * with nearly every input, and each look at its queue takes time for every waiter.
@@ -627,10 +605,10 @@ final class ShardLeader {
   private void sendBatches(Context context) {
     batchesDue = false;
     prepareHandler.advance(context);
-    if (leaderState.writePipeline.isUrgent()) {
-      leaderState.writePipeline.flush(context);
+    if (writePipeline.isUrgent()) {
+      writePipeline.flush(context);
     }
-    leaderState.writePipeline.confirmReads(context);
+    writePipeline.confirmReads(context);
   }
 
   /** A version of the new generation would hide the writes of the votes from the last. */
@@ -638,18 +616,20 @@ final class ShardLeader {
     if (!aging.orElseThrow().stepEnded(context)) {
       return;
     }
-    leaderState.deferredVoteReplies.discloseAll();
-    leaderState.writePipeline.keepReadsBehind();
+    deferredVoteReplies.discloseAll();
+    writePipeline.keepReadsBehind();
   }
 
   private void patrol(Context context) {
     patrolDue = false;
-    leaderState.verifiedRecoveryPoints.patrol(preparedTransactions.undecided());
+    if (verifiedRecoveryPoints.patrol(preparedTransactions.undecided())) {
+      deferredVoteReplies.stir();
+    }
     preparedTransactions.patrol(context);
     prepareHandler.patrol(context);
     commitStallDetector.patrol();
-    if (leaderState.writePipeline.hasUnsentChanges()) {
-      leaderState.writePipeline.flush(context);
+    if (writePipeline.hasUnsentChanges()) {
+      writePipeline.flush(context);
     }
   }
 
@@ -658,36 +638,34 @@ final class ShardLeader {
    */
   private void moveOn(Context context) {
     splitSender.advance(context);
-    if (leaderState.lockManager.hasVacancy()) {
+    if (lockManager.hasVacancy()) {
       prepareHandler.advance(context);
     }
     keyScans.advance(context);
-    leaderState.largeValueLoader.advance(prepareHandler::mayNeedVote, context);
+    largeValueLoader.advance(prepareHandler::mayNeedVote, context);
     context.nowHolds(
-        Participant.MEMORY,
-        leaderState.shardAdmission.heldBytes() + leaderState.largeValueLoader.awaitedBytes());
+        Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
     }
-    if (leaderState.rowCache.hasRowsToLoad()) {
-      leaderState.rowCache.askTable(context);
+    if (rowCache.hasRowsToLoad()) {
+      rowCache.askTable(context);
     }
     if (!batchesDue
-        && (leaderState.writePipeline.isUrgent()
-            || leaderState.writePipeline.owesConfirm()
+        && (writePipeline.isUrgent()
+            || writePipeline.owesConfirm()
             || prepareHandler.mayAdvance())) {
       batchesDue = true;
       context.soon(LeaderTimer.SEND_BATCHES);
     }
-    boolean unhurriedChanges =
-        leaderState.writePipeline.hasUnsentChanges() && !leaderState.writePipeline.isUrgent();
+    boolean unhurriedChanges = writePipeline.hasUnsentChanges() && !writePipeline.isUrgent();
     if (!patrolDue
         && (unhurriedChanges
             || commitStallDetector.isBeingTimed()
             || prepareHandler.waiters() > 0
-            || leaderState.largeValueLoader.hasQueue()
+            || largeValueLoader.hasQueue()
             || !preparedTransactions.undecided().isEmpty())) {
       patrolDue = true;
       context.setTimer(LeaderTimer.PATROL, patrolPeriod);

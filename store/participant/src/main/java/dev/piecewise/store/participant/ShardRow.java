@@ -243,7 +243,7 @@ public sealed interface ShardRow extends Table.Sized {
     }
   }
 
-  /** The last parcel of a split, from when the slots are given up until the child has them. */
+  /** The last chunk of a split, from when the slots are given up until the child has them. */
   record FinalSplitChunk(SplitTransfer.ChunkId label, List<Disk.Change> changes)
       implements ShardRow {
     public FinalSplitChunk {
@@ -259,7 +259,7 @@ public sealed interface ShardRow extends Table.Sized {
   /**
    * Where a {@link SplitCheckpoint} stands.
    *
-   * @param labels the parcel that the child last acknowledged, and those that were sent since
+   * @param labels the chunk that the child last acknowledged, and those that were sent since
    * @param next the first row that the child may lack, apart from those that are marked
    * @param keys how many of the rows before that are keys with values
    * @param permanentIds how many of them are permanent outcomes
@@ -284,7 +284,7 @@ public sealed interface ShardRow extends Table.Sized {
   /** Marks a row that has changed since it was copied, and says what it now weighs. */
   record DirtyMarker(int rowBytes) implements ShardRow {}
 
-  /** The last parcel that the shard has taken from its parent. */
+  /** The last chunk that the shard has taken from its parent. */
   record LastReceivedChunk(SplitTransfer.ChunkId taken) implements ShardRow {}
 
   /** Moves of a lower epoch are ignored. */

@@ -63,7 +63,7 @@ final class SlotOwnership {
   /** Where the ranges begin that it knows to have been split off from it. */
   List<Start> splitPoints() {
     var points = new ArrayList<Start>();
-    ownershipRecord.gifts().forEach(gift -> points.add(Start.of(gift)));
+    ownershipRecord.gifts().forEach(ceded -> points.add(Start.of(ceded)));
     rangeStarts().stream()
         .filter(it -> ownershipRecord.slots().canSplitAt(it.slot()))
         .forEach(points::add);
@@ -104,7 +104,7 @@ final class SlotOwnership {
     fence();
   }
 
-  /** Tells a coordinator or a fellow to whom a slot was handed, if it was ever here. */
+  /** Tells a coordinator or a peer to whom a slot was handed, if it was ever here. */
   void reroute(int slot, Ref<?> asker) {
     if (ownershipRecord.slots().contains(slot) && !owns(slot)) {
       ShardMap.Range route = map.rangeOf(slot);
@@ -114,9 +114,9 @@ final class SlotOwnership {
         writePipeline.sendOnceConfirmed(asker.as(Shard.CLIENT), new Shard.Rerouted(route));
       }
     }
-    for (ShardMap.Range gift : ownershipRecord.gifts()) {
-      if (gift.slots().contains(slot)) {
-        var route = new ShardMap.Range(gift.slots(), map.ownerOf(gift.first()), gift.epoch());
+    for (ShardMap.Range ceded : ownershipRecord.gifts()) {
+      if (ceded.slots().contains(slot)) {
+        var route = new ShardMap.Range(ceded.slots(), map.ownerOf(ceded.first()), ceded.epoch());
         if (asker.face().equals(PeerShard.SHARD)) {
           writePipeline.sendOnceDurable(asker.as(PeerShard.SHARD), new PeerShard.Rerouted(route));
         } else {
@@ -127,18 +127,18 @@ final class SlotOwnership {
   }
 
   /** What the split of this epoch handed over, if it did. */
-  Optional<ShardMap.Range> giftIn(long epoch) {
-    return ownershipRecord.gifts().stream().filter(gift -> gift.epoch() == epoch).findFirst();
+  Optional<ShardMap.Range> cededIn(long epoch) {
+    return ownershipRecord.gifts().stream().filter(ceded -> ceded.epoch() == epoch).findFirst();
   }
 
   /** What was handed over from this slot upwards, if there was a split there. */
-  Optional<ShardMap.Range> giftFrom(int slot) {
-    return ownershipRecord.gifts().stream().filter(gift -> gift.first() == slot).findFirst();
+  Optional<ShardMap.Range> cededFrom(int slot) {
+    return ownershipRecord.gifts().stream().filter(ceded -> ceded.first() == slot).findFirst();
   }
 
-  Optional<ShardMap.Range> giftTo(int child) {
+  Optional<ShardMap.Range> cededTo(int child) {
     return ownershipRecord.gifts().stream()
-        .filter(gift -> gift.owner().shard() == child)
+        .filter(ceded -> ceded.owner().shard() == child)
         .findFirst();
   }
 
@@ -158,7 +158,7 @@ final class SlotOwnership {
     return ownershipRecord.copies() > 0 && ownershipRecord.splitsClosed() == epoch - 1;
   }
 
-  /** The label of the first parcel of a new copy. Earlier splits are off. */
+  /** The label of the first chunk of a new copy. Earlier splits are off. */
   SplitTransfer.ChunkId beginCopy(long epoch, long author) {
     change(
         ownershipRecord.slots(),
@@ -178,20 +178,20 @@ final class SlotOwnership {
   }
 
   /** Gives up the upper slots, for good, or names another child for slots that are given up. */
-  void give(ShardMap.Range gift) {
+  void give(ShardMap.Range ceded) {
     Require.that(
-        !isClosed(gift.epoch()) || !owns(gift.first()), "a split that is off never happens");
+        !isClosed(ceded.epoch()) || !owns(ceded.first()), "a split that is off never happens");
     var gifts = new ArrayList<>(ownershipRecord.gifts());
-    gifts.removeIf(earlier -> earlier.first() == gift.first());
-    gifts.add(gift);
+    gifts.removeIf(earlier -> earlier.first() == ceded.first());
+    gifts.add(ceded);
     SlotRange held = ownershipRecord.slots();
-    SlotRange kept = held.contains(gift.first()) ? held.below(gift.first()) : held;
+    SlotRange kept = held.contains(ceded.first()) ? held.below(ceded.first()) : held;
     change(
         kept,
         gifts,
-        Math.max(ownershipRecord.splitsClosed(), gift.epoch()),
+        Math.max(ownershipRecord.splitsClosed(), ceded.epoch()),
         ownershipRecord.copies());
-    learn(gift);
+    learn(ceded);
   }
 
   private void fence() {
@@ -203,6 +203,6 @@ final class SlotOwnership {
 
   private void change(SlotRange slots, List<ShardMap.Range> gifts, long splitsClosed, long copies) {
     ownershipRecord = new ShardRow.OwnershipRecord(slots, gifts, splitsClosed, copies);
-    writePipeline.put(RowKeys.DEED, ownershipRecord);
+    writePipeline.put(RowKeys.OWNERSHIP, ownershipRecord);
   }
 }

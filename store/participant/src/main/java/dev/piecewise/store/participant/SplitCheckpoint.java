@@ -11,17 +11,17 @@ import java.util.stream.Stream;
 
 /**
  * Keeps in the table how far a {@link SplitCopy} has come, so that a later leader can go on from
- * there. After every write, <b>a child whose last parcel is one that the bookmark names has each
- * row before the bookmark just as it is here, unless that row is marked as {@link
+ * there. After every write, <b>a child whose last chunk is one that the checkpoint names has each
+ * row before the checkpoint just as it is here, unless that row is marked as {@link
  * ShardRow.DirtyMarker}</b>. Forgotten votes are the exception: they go by ranges, and each resumed
  * copy deletes them again.
  *
- * <p>So every leader marks what it changes, whether or not it has been asked to copy. A parcel is
+ * <p>So every leader marks what it changes, whether or not it has been asked to copy. A chunk is
  * named before it leaves, so a child that has seen writes which this table has lost is never taken
- * to fit. Dropping a bookmark is always safe: the next copy then starts from nothing.
+ * to fit. Dropping a checkpoint is always safe: the next copy then starts from nothing.
  */
 final class SplitCheckpoint {
-  /** A child that has left so many parcels unanswered is not worth more marks. */
+  /** A child that has left so many chunks unanswered is not worth more marks. */
   private static final int MOST_LABELS = 16;
 
   private final WritePipeline writePipeline;
@@ -67,7 +67,7 @@ final class SplitCheckpoint {
     }
   }
 
-  /** The bookmark will move past the rows that have been read, once the child has them. */
+  /** The checkpoint will move past the rows that have been read, once the child has them. */
   void onRead(SplitCopy splitCopy) {
     if (progress != null) {
       writePipeline.markChangesTo(rowsBefore(splitCopy.nextRow()));
@@ -81,7 +81,7 @@ final class SplitCheckpoint {
     }
   }
 
-  /** The child has logged every parcel of the copy so far. */
+  /** The child has logged every chunk of the copy so far. */
   void onReceipt(SplitTransfer.ChunkId chunkId, SplitCopy splitCopy) {
     if (progress != null) {
       var changedAgain = new HashSet<Bytes>();

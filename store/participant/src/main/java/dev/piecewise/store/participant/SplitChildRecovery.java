@@ -20,7 +20,9 @@ import java.util.List;
  * Table.Torn torn} is mended in the same way.
  */
 final class SplitChildRecovery {
-  private final LeaderState leaderState;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
   private final int pageRows;
 
   /** Null unless the slots' rows are being counted. */
@@ -37,8 +39,11 @@ final class SplitChildRecovery {
   /** Null unless the body of this row is being read. */
   private Disk.Row outline;
 
-  SplitChildRecovery(LeaderState leaderState, int pageRows) {
-    this.leaderState = leaderState;
+  SplitChildRecovery(
+      long reign, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
     this.pageRows = pageRows;
   }
 
@@ -47,14 +52,14 @@ final class SplitChildRecovery {
   }
 
   void begin(SlotRange adopted, Context context) {
-    if (!isUnderWay() && !leaderState.slotOwnership.ownsAny()) {
+    if (!isUnderWay() && !slotOwnership.ownsAny()) {
       count(adopted, context);
     }
   }
 
   void mend(Context context) {
     mending = true;
-    count(leaderState.slotOwnership.heldSlots(), context);
+    count(slotOwnership.heldSlots(), context);
   }
 
   private void count(SlotRange counted, Context context) {
@@ -82,7 +87,7 @@ final class SplitChildRecovery {
       if (!atIds && cellOf(row).isOutline()) {
         outline = row;
         List<Bytes> body = List.of(RowKeys.bodyOf(row.key()));
-        ask(new Table.Read(leaderState.reign, ReadPurpose.ADOPTION.id(), body), context);
+        ask(new Table.Read(reign, ReadPurpose.ADOPTION.id(), body), context);
         return false;
       }
       count = count.plus(row);
@@ -97,8 +102,8 @@ final class SplitChildRecovery {
             == cellOf(outline).length()) {
       count = count.plus(outline);
     } else {
-      leaderState.writePipeline.delete(outline.key());
-      leaderState.writePipeline.delete(RowKeys.bodyOf(outline.key()));
+      writePipeline.delete(outline.key());
+      writePipeline.delete(RowKeys.bodyOf(outline.key()));
     }
     scanFrom(RowKeys.after(outline.key()), context);
     outline = null;
@@ -108,25 +113,24 @@ final class SplitChildRecovery {
     if (mending) {
       // The votes stay, so that no other shard decides an attempt differently.
       context.mark("mended a torn table");
-      leaderState.writePipeline.deleteRange(RowKeys.UNDECIDED_FROM, RowKeys.UNDECIDED_TO);
-      leaderState.writePipeline.delete(Table.TORN);
+      writePipeline.deleteRange(RowKeys.UNDECIDED_FROM, RowKeys.UNDECIDED_TO);
+      writePipeline.delete(Table.TORN);
     } else {
       takeSlots(context);
     }
-    leaderState.writePipeline.put(RowKeys.CENSUS, count);
-    leaderState.writePipeline.flush(context);
+    writePipeline.put(RowKeys.KEY_COUNT, count);
+    writePipeline.flush(context);
     slots = null;
   }
 
   private void takeSlots(Context context) {
-    Require.that(!leaderState.slotOwnership.ownsAny(), "no parcel is taken during an adoption");
+    Require.that(!slotOwnership.ownsAny(), "no parcel is taken during an adoption");
     context.mark("adopted slots");
     for (SlotRange others : SlotRange.ALL.without(slots)) {
-      RowKeys.ownedWith(others)
-          .forEach(rows -> leaderState.writePipeline.deleteRange(rows.from(), rows.to()));
+      RowKeys.ownedWith(others).forEach(rows -> writePipeline.deleteRange(rows.from(), rows.to()));
     }
-    leaderState.writePipeline.deleteRange(RowKeys.ATTEMPTS.from(), RowKeys.ATTEMPTS.to());
-    leaderState.writePipeline.put(RowKeys.DEED, ShardRow.OwnershipRecord.to(slots));
+    writePipeline.deleteRange(RowKeys.ATTEMPTS.from(), RowKeys.ATTEMPTS.to());
+    writePipeline.put(RowKeys.OWNERSHIP, ShardRow.OwnershipRecord.to(slots));
   }
 
   private void scanFrom(Bytes row, Context context) {
@@ -134,12 +138,12 @@ final class SplitChildRecovery {
         atIds
             ? RowKeys.idsIn(slots.last()).to()
             : RowKeys.dataFrom(ScanCursors.startOf(slots.last() + 1));
-    ask(new Table.Scan(leaderState.reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
+    ask(new Table.Scan(reign, ReadPurpose.ADOPTION.id(), row, end, pageRows), context);
   }
 
   /** The table shows only committed writes, so it is asked once they all are. */
   private void ask(Table.Query query, Context context) {
-    leaderState.writePipeline.sendOnceDurable(context.self(Table.REPLICA), query);
+    writePipeline.sendOnceDurable(context.self(Table.REPLICA), query);
   }
 
   private static VersionedValue cellOf(Disk.Row row) {

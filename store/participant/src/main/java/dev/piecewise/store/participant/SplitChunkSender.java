@@ -8,13 +8,13 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.time.Duration;
 import java.util.List;
 
-/** Sends one parcel at a time to a child, again and again until its receipt comes. */
+/** Sends one chunk at a time to a child, again and again until its receipt comes. */
 final class SplitChunkSender {
   private final WritePipeline writePipeline;
   private final Duration patience;
   private ShardMap.Owner child;
 
-  /** Where the last receipt came from, unless a parcel has been overdue since. */
+  /** Where the last receipt came from, unless a chunk has been overdue since. */
   private int leader = Shard.NO_LEADER;
 
   private SplitTransfer.ChunkId chunkId;
@@ -37,7 +37,7 @@ final class SplitChunkSender {
     return child;
   }
 
-  /** The label of the parcel that is on its way, or else of the next. */
+  /** The label of the chunk that is on its way, or else of the next. */
   SplitTransfer.ChunkId label() {
     return chunkId;
   }
@@ -46,7 +46,7 @@ final class SplitChunkSender {
     return parcel == null;
   }
 
-  /** Whether the child has let a parcel go overdue, and has not answered since. */
+  /** Whether the child has let a chunk go overdue, and has not answered since. */
   boolean hasLostTouch() {
     return leader == Shard.NO_LEADER;
   }
@@ -93,7 +93,7 @@ final class SplitChunkSender {
     }
   }
 
-  /** Stops waiting for the receipt of the parcel that is on its way. */
+  /** Stops waiting for the receipt of the chunk that is on its way. */
   void abandon(Context context) {
     parcel = null;
     context.cancel(LeaderTimer.RESEND_PARCEL);

@@ -39,7 +39,7 @@ final class SplitCopy {
   /** The marked rows that are to be read next. */
   private final List<Bytes> stale = new ArrayList<>();
 
-  /** The rows whose changes are in the latest parcel. */
+  /** The rows whose changes are in the latest chunk. */
   private List<Bytes> carried = List.of();
 
   private long backlogBytes;
@@ -58,7 +58,7 @@ final class SplitCopy {
   }
 
   /**
-   * Skips the rows before a bookmark, apart from those that are marked. Returns the changes by
+   * Skips the rows before a checkpoint, apart from those that are marked. Returns the changes by
    * which the child drops whatever it has beyond, and the votes that are forgotten by now.
    */
   List<Disk.Change> resume(ShardRow.CopyProgress progress, long forgottenBelow) {
@@ -79,12 +79,12 @@ final class SplitCopy {
     return drops;
   }
 
-  /** Where a bookmark may stand. It never passes a mark. */
+  /** Where a checkpoint may stand. It never passes a mark. */
   Bytes nextRow() {
     return hasRead(RowKeys.MARKS.from()) ? RowKeys.MARKS.from() : unread.getFirst().from();
   }
 
-  /** The rows of the latest parcel's changes that have not been changed again since. */
+  /** The rows of the latest chunk's changes that have not been changed again since. */
   List<Bytes> delivered() {
     return carried.stream().filter(row -> !backlog.containsKey(row)).toList();
   }
@@ -116,17 +116,17 @@ final class SplitCopy {
 
   /** What a leader leaves unsent, the next finds marked. That must be less than it has sent. */
   boolean leavesManyMarks() {
-    return resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.parcelBytes();
+    return resumed && nextRow().equals(RowKeys.MARKS.from()) && backlogBytes > limits.chunkBytes();
   }
 
-  /** Whether the changes would fit one parcel, with those that are yet to be committed. */
+  /** Whether the changes would fit one chunk, with those that are yet to be committed. */
   boolean isNearlyDone(List<Disk.Change> uncommitted) {
     long coming =
         uncommitted.stream()
             .filter(it -> covers(RowKeys.of(it)))
             .mapToLong(SizeEstimates::of)
             .sum();
-    return backlogBytes + coming <= limits.parcelBytes();
+    return backlogBytes + coming <= limits.chunkBytes();
   }
 
   Table.Query nextPage(long reign) {
@@ -140,11 +140,11 @@ final class SplitCopy {
         range.from(),
         range.to(),
         limits.pageRows(),
-        limits.parcelBytes());
+        limits.chunkBytes());
   }
 
-  /** The parcel for a page. Changes get no more of it than the page, so they cannot starve it. */
-  List<Disk.Change> parcelWith(List<Disk.Row> page) {
+  /** The chunk for a page. Changes get no more of it than the page, so they cannot starve it. */
+  List<Disk.Change> chunkWith(List<Disk.Row> page) {
     if (!stale.isEmpty()) {
       stale.forEach(row -> follow(new Disk.Delete(row)));
       stale.clear();
@@ -163,13 +163,13 @@ final class SplitCopy {
       count = count.plus(row);
     }
     RowKeys.Range range = unread.removeFirst();
-    if (page.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
+    if (page.size() == limits.pageRows() || bytes >= limits.chunkBytes()) {
       unread.addFirst(new RowKeys.Range(RowKeys.after(page.getLast().key()), range.to()));
     }
     return changes;
   }
 
-  /** A parcel for when all is read. It is empty if only uncommitted writes stand in the way. */
+  /** A chunk for when all is read. It is empty if only uncommitted writes stand in the way. */
   List<Disk.Change> chase() {
     chases = Math.min(chases, limits.chases()) + 1;
     return takeChanges();
@@ -196,7 +196,7 @@ final class SplitCopy {
     return List.copyOf(backlog.values());
   }
 
-  /** Takes as many as stand for a parcel's worth of rows. */
+  /** Takes as many as stand for a chunk's worth of rows. */
   private void takeMarks(List<Disk.Row> marks) {
     unread.removeFirst();
     long bytes = 0;
@@ -206,7 +206,7 @@ final class SplitCopy {
       bytes +=
           SizeEstimates.of(mark.key(), mark.value())
               + ((ShardRow.DirtyMarker) mark.value()).rowBytes();
-      if (stale.size() == limits.pageRows() || bytes >= limits.parcelBytes()) {
+      if (stale.size() == limits.pageRows() || bytes >= limits.chunkBytes()) {
         unread.addFirst(new RowKeys.Range(RowKeys.after(mark.key()), RowKeys.MARKS.to()));
         // New votes are marked last, and could keep the end out of reach.
         if (RowKeys.ATTEMPTS.contains(stale.getLast())) {
@@ -229,7 +229,7 @@ final class SplitCopy {
 
   private List<Disk.Change> takeChanges() {
     var changes = new ArrayList<Disk.Change>();
-    long left = backlogBytes - limits.parcelBytes();
+    long left = backlogBytes - limits.chunkBytes();
     while (!backlog.isEmpty() && backlogBytes > left) {
       changes.add(backlog.pollFirstEntry().getValue());
       backlogBytes -= SizeEstimates.of(changes.getLast());

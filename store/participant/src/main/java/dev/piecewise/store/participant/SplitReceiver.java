@@ -5,18 +5,23 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.Optional;
 
 /**
- * A child's side of a split. It logs each parcel with its label, and looks into none of them. After
+ * A child's side of a split. It logs each chunk with its label, and looks into none of them. After
  * the last, its table is like that of any shard whose leader has just died.
  */
 final class SplitReceiver {
   /** Beyond any that is sent. */
-  private static final long UNKNOWN_PARCEL = Long.MAX_VALUE / 2;
+  private static final long UNKNOWN_CHUNK = Long.MAX_VALUE / 2;
 
-  private final LeaderState leaderState;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final ShardAdmission shardAdmission;
   private SplitTransfer.ChunkId taken = SplitTransfer.ChunkId.NONE;
 
-  SplitReceiver(LeaderState leaderState) {
-    this.leaderState = leaderState;
+  SplitReceiver(
+      WritePipeline writePipeline, SlotOwnership slotOwnership, ShardAdmission shardAdmission) {
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.shardAdmission = shardAdmission;
   }
 
   void recover(ShardRow.LastReceivedChunk stored) {
@@ -27,19 +32,18 @@ final class SplitReceiver {
     return taken.epoch();
   }
 
-  /** A torn table may lack rows of the parcels that it has logged, so no copy can go on from it. */
+  /** A torn table may lack rows of the chunks that it has logged, so no copy can go on from it. */
   void onTorn() {
-    taken = new SplitTransfer.ChunkId(taken.epoch(), taken.copy(), UNKNOWN_PARCEL, 0);
-    leaderState.writePipeline.put(RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(taken));
+    taken = new SplitTransfer.ChunkId(taken.epoch(), taken.copy(), UNKNOWN_CHUNK, 0);
+    writePipeline.put(RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(taken));
   }
 
-  /** Only a confirmed leader can tell: a deposed one may not know of the latest parcels. */
+  /** Only a confirmed leader can tell: a deposed one may not know of the latest chunks. */
   void check(SplitTransfer.CheckPosition check) {
     SplitTransfer.ChunkId chunkId = check.label();
     if (!chunkId.equals(taken) && !isDue(chunkId)) {
-      leaderState.writePipeline.sendOnceConfirmed(
-          check.parent(),
-          new SplitTransfer.Mismatch(chunkId, taken, leaderState.slotOwnership.firstSlots()));
+      writePipeline.sendOnceConfirmed(
+          check.parent(), new SplitTransfer.Mismatch(chunkId, taken, slotOwnership.firstSlots()));
     }
   }
 
@@ -49,11 +53,11 @@ final class SplitReceiver {
       take(first, context);
     } else if (resume.after().contains(taken)) {
       context.mark("kept an earlier copy");
-      // The parcel itself deletes all that has to go.
+      // The chunk itself deletes all that has to go.
       taken = SplitTransfer.ChunkId.NONE;
       take(first, context);
-    } else if (leaderState.shardAdmission.hasRoomToResolve()) {
-      leaderState.writePipeline.sendOnceConfirmed(
+    } else if (shardAdmission.hasRoomToResolve()) {
+      writePipeline.sendOnceConfirmed(
           first.parent(), new SplitTransfer.Mismatch(first.label(), taken, Optional.empty()));
     }
   }
@@ -66,27 +70,26 @@ final class SplitReceiver {
       if (chunkId.parcel() == 0 && !taken.equals(SplitTransfer.ChunkId.NONE)) {
         context.mark("dropped an earlier copy");
         RowKeys.inheritedWith(SlotRange.ALL)
-            .forEach(rows -> leaderState.writePipeline.deleteRange(rows.from(), rows.to()));
+            .forEach(rows -> writePipeline.deleteRange(rows.from(), rows.to()));
       }
       taken = chunkId;
-      splitChunk.changes().forEach(leaderState.writePipeline::change);
-      leaderState.writePipeline.put(RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(taken));
+      splitChunk.changes().forEach(writePipeline::change);
+      writePipeline.put(RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(taken));
     }
-    if (chunkId.equals(taken) && leaderState.shardAdmission.hasRoomToResolve()) {
-      leaderState.writePipeline.sendOnceDurable(
+    if (chunkId.equals(taken) && shardAdmission.hasRoomToResolve()) {
+      writePipeline.sendOnceDurable(
           splitChunk.parent(),
-          new SplitTransfer.ChunkAck(
-              chunkId, context.self().node(), leaderState.writePipeline.position()));
+          new SplitTransfer.ChunkAck(chunkId, context.self().node(), writePipeline.position()));
     }
     if (due) {
       // Rows of a range that was just deleted must not join that write.
-      leaderState.writePipeline.flush(context);
+      writePipeline.flush(context);
     }
     return due && splitChunk.last();
   }
 
   private boolean isDue(SplitTransfer.ChunkId chunkId) {
     boolean beginsCopy = chunkId.parcel() == 0 && chunkId.compareTo(taken) > 0;
-    return !leaderState.slotOwnership.ownsAny() && (beginsCopy || chunkId.equals(taken.next()));
+    return !slotOwnership.ownsAny() && (beginsCopy || chunkId.equals(taken.next()));
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
  *   <li>When little is left, one write gives the slots up and keeps that little as a {@link
  *       ShardRow.FinalSplitChunk}. There is no way back, and no need of one: any later leader can
  *       send it.
- *   <li>Once the child's log has the bequest, the slots' rows are deleted here.
+ *   <li>Once the child's log has the final chunk, the slots' rows are deleted here.
  * </ol>
  *
  * <p>A first copy costs the parent's log nothing, and ends with its leader. The next keeps a {@link
@@ -35,17 +35,23 @@ import java.util.List;
  */
 final class SplitSender {
   /** A copy that has come so far is worth keeping the lead for. */
-  private static final int LONG_COPY_PARCELS = 16;
+  private static final int LONG_COPY_CHUNKS = 16;
 
-  private final LeaderState leaderState;
+  private final int shard;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final SplitCheckpoint splitCheckpoint;
+  private final Keyspace keyspace;
+  private final DeferredVoteReplies deferredVoteReplies;
   private final PrepareHandler prepareHandler;
   private final PreparedTransactions preparedTransactions;
   private final VoteGarbageCollector voteGarbageCollector;
   private final PartialVoteCollector partialVoteCollector;
   private final ParticipantSettings.Copying limits;
-  private final boolean keepsBookmarks;
+  private final boolean keepsCheckpoints;
 
-  /** Null unless a copy or a bequest is on its way. */
+  /** Null unless a copy or a final chunk is on its way. */
   private SplitChunkSender splitChunkSender;
 
   /** The slots that are being copied or have been bequeathed. */
@@ -66,28 +72,39 @@ final class SplitSender {
   private boolean keepsLead;
 
   SplitSender(
-      LeaderState leaderState,
+      int shard,
+      long reign,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      SplitCheckpoint splitCheckpoint,
+      Keyspace keyspace,
+      DeferredVoteReplies deferredVoteReplies,
       PrepareHandler prepareHandler,
       PreparedTransactions preparedTransactions,
       VoteGarbageCollector voteGarbageCollector,
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+    this.shard = shard;
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.splitCheckpoint = splitCheckpoint;
+    this.keyspace = keyspace;
+    this.deferredVoteReplies = deferredVoteReplies;
     this.prepareHandler = prepareHandler;
     this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
     limits = participantSettings.copying();
-    keepsBookmarks = participantSettings.upkeep().isPresent();
+    keepsCheckpoints = participantSettings.upkeep().isPresent();
   }
 
   void recover(ShardRow.FinalSplitChunk finalSplitChunk, Context context) {
     context.mark("recovered a bequest");
-    slots = leaderState.slotOwnership.giftIn(finalSplitChunk.label().epoch()).orElseThrow().slots();
-    ShardMap.Owner child = leaderState.slotOwnership.map().ownerOf(slots.first());
+    slots = slotOwnership.cededIn(finalSplitChunk.label().epoch()).orElseThrow().slots();
+    ShardMap.Owner child = slotOwnership.map().ownerOf(slots.first());
     splitChunkSender =
-        new SplitChunkSender(
-            child, finalSplitChunk.label(), leaderState.writePipeline, limits.patience());
+        new SplitChunkSender(child, finalSplitChunk.label(), writePipeline, limits.patience());
     splitChunkSender.send(finalSplitChunk.changes(), true, context);
   }
 
@@ -107,41 +124,31 @@ final class SplitSender {
     if (isUnderWay(epoch)) {
       director = order.director();
       splitChunkSender.learn(order.child());
-    } else if (leaderState
-        .slotOwnership
-        .giftIn(epoch)
-        .filter(gift -> !isOrdered(gift, order))
-        .isPresent()) {
+    } else if (slotOwnership.cededIn(epoch).filter(ceded -> !isOrdered(ceded, order)).isPresent()) {
       // A topology that went back has used the epoch again. Its next order will have a higher one.
-      leaderState.writePipeline.sendOnceDurable(
-          order.director(), new Resharding.SplitCancelled(leaderState.shard, epoch));
-    } else if (!leaderState.slotOwnership.isClosed(epoch)
-        && leaderState
-            .slotOwnership
-            .giftFrom(order.at())
-            .filter(gift -> mayRepeat(gift, order))
+      writePipeline.sendOnceDurable(order.director(), new Resharding.SplitCancelled(shard, epoch));
+    } else if (!slotOwnership.isClosed(epoch)
+        && slotOwnership
+            .cededFrom(order.at())
+            .filter(ceded -> mayRepeat(ceded, order))
             .isPresent()) {
       context.mark("repeated a split that the topology lost");
-      begin(
-          leaderState.slotOwnership.giftFrom(order.at()).get().slots(),
-          order.child(),
-          epoch,
-          context);
+      begin(slotOwnership.cededFrom(order.at()).get().slots(), order.child(), epoch, context);
       director = order.director();
-    } else if (leaderState.slotOwnership.isClosed(epoch)
-        || !leaderState.slotOwnership.heldSlots().canSplitAt(order.at())
-        || leaderState.slotOwnership.heldSlots().last() < order.reach()) {
+    } else if (slotOwnership.isClosed(epoch)
+        || !slotOwnership.heldSlots().canSplitAt(order.at())
+        || slotOwnership.heldSlots().last() < order.reach()) {
       callOff(epoch, order.director(), context);
     } else if (mayCopyFrom(order.at())) {
-      begin(leaderState.slotOwnership.heldSlots().from(order.at()), order.child(), epoch, context);
+      begin(slotOwnership.heldSlots().from(order.at()), order.child(), epoch, context);
       director = order.director();
     }
   }
 
   /** Repeats a split that the topology has and this table has lost. */
   void handOver(ShardMap.Range range, Context context) {
-    leaderState.slotOwnership.learn(range);
-    SlotRange held = leaderState.slotOwnership.heldSlots();
+    slotOwnership.learn(range);
+    SlotRange held = slotOwnership.heldSlots();
     if (!isUnderWay(range.epoch())
         && held.canSplitAt(range.first())
         && mayCopyFrom(range.first())) {
@@ -152,13 +159,12 @@ final class SplitSender {
 
   /** Whether slots have been given up, and the child has yet to acknowledge their rows. */
   boolean isTransferring() {
-    return splitChunkSender != null
-        && !leaderState.slotOwnership.heldSlots().contains(slots.first());
+    return splitChunkSender != null && !slotOwnership.heldSlots().contains(slots.first());
   }
 
   void checkChild(Context context) {
     if (splitChunkSender != null) {
-      splitChunkSender.learn(leaderState.slotOwnership.map().ownerOf(slots.first()));
+      splitChunkSender.learn(slotOwnership.map().ownerOf(slots.first()));
       splitChunkSender.checkPosition(context);
     }
   }
@@ -170,13 +176,11 @@ final class SplitSender {
       return;
     }
     long epoch =
-        Math.max(
-            mismatch.label().epoch(),
-            leaderState.slotOwnership.map().rangeOf(slots.first()).epoch());
+        Math.max(mismatch.label().epoch(), slotOwnership.map().rangeOf(slots.first()).epoch());
     if (mismatch.owned().isEmpty()) {
       context.mark("restarted a copy");
-      leaderState.splitCheckpoint.drop();
-      leaderState.slotOwnership.skipCopies(mismatch.taken().copy());
+      splitCheckpoint.drop();
+      slotOwnership.skipCopies(mismatch.taken().copy());
       Ref<Resharding.Report> asker = isUnderWay(epoch) ? director : null;
       begin(slots, splitChunkSender.child(), epoch, context);
       director = asker;
@@ -189,7 +193,7 @@ final class SplitSender {
       context.mark("found that the child has its slots");
       childOwnsSlots = true;
       splitChunkSender.abandon(context);
-      leaderState.slotOwnership.learn(
+      slotOwnership.learn(
           new ShardMap.Range(slots, splitChunkSender.child(), mismatch.label().epoch()));
       prepareHandler.turnAwayStrays(context);
     }
@@ -197,13 +201,12 @@ final class SplitSender {
 
   /** A child that has the slots, or may get them, under another epoch must not be erased. */
   void take(Resharding.CancelSplit order, Context context) {
-    if (leaderState
-        .slotOwnership
-        .giftTo(order.child())
+    if (slotOwnership
+        .cededTo(order.child())
         .filter(it -> it.epoch() != order.epoch())
         .isPresent()) {
-      leaderState.writePipeline.sendOnceDurable(
-          order.director(), new Resharding.SplitDone(leaderState.shard, order.epoch()));
+      writePipeline.sendOnceDurable(
+          order.director(), new Resharding.SplitDone(shard, order.epoch()));
     } else if (splitChunkSender == null
         || splitChunkSender.child().shard() != order.child()
         || splitChunkSender.label().epoch() <= order.epoch()) {
@@ -215,9 +218,8 @@ final class SplitSender {
   private void callOff(long epoch, Ref<Resharding.Report> asker, Context context) {
     if (isBequeathing() && isUnderWay(epoch)) {
       director = asker;
-    } else if (leaderState.slotOwnership.giftIn(epoch).isPresent()) {
-      leaderState.writePipeline.sendOnceDurable(
-          asker, new Resharding.SplitDone(leaderState.shard, epoch));
+    } else if (slotOwnership.cededIn(epoch).isPresent()) {
+      writePipeline.sendOnceDurable(asker, new Resharding.SplitDone(shard, epoch));
     } else {
       if (splitCopy != null
           && (isUnderWay(epoch)
@@ -225,10 +227,9 @@ final class SplitSender {
         context.mark("called a split off");
         stop(context);
       }
-      leaderState.slotOwnership.close(epoch);
-      leaderState.splitCheckpoint.dropUpTo(epoch);
-      leaderState.writePipeline.sendOnceDurable(
-          asker, new Resharding.SplitCancelled(leaderState.shard, epoch));
+      slotOwnership.close(epoch);
+      splitCheckpoint.dropUpTo(epoch);
+      writePipeline.sendOnceDurable(asker, new Resharding.SplitCancelled(shard, epoch));
     }
   }
 
@@ -243,7 +244,7 @@ final class SplitSender {
     if (isBequeathing()) {
       finish(context);
     } else {
-      leaderState.splitCheckpoint.onReceipt(chunkAck.label(), splitCopy);
+      splitCheckpoint.onReceipt(chunkAck.label(), splitCopy);
     }
   }
 
@@ -254,7 +255,7 @@ final class SplitSender {
       stop(context);
     } else {
       if (isTransferring()) {
-        splitChunkSender.learn(leaderState.slotOwnership.map().ownerOf(slots.first()));
+        splitChunkSender.learn(slotOwnership.map().ownerOf(slots.first()));
       }
       splitChunkSender.resend(context);
     }
@@ -264,13 +265,13 @@ final class SplitSender {
     if (splitCopy != null) {
       splitCopy.written(write, changes);
     } else {
-      leaderState.splitCheckpoint.onWrittenWhileIdle(changes);
+      splitCheckpoint.onWrittenWhileIdle(changes);
     }
   }
 
   void askForPage(Context context) {
     if (reading == splitCopy) {
-      context.send(context.self(Table.REPLICA), splitCopy.nextPage(leaderState.reign));
+      context.send(context.self(Table.REPLICA), splitCopy.nextPage(reign));
     } else {
       reading = null;
     }
@@ -278,8 +279,8 @@ final class SplitSender {
 
   void scanned(List<Disk.Row> page, Context context) {
     if (reading == splitCopy) {
-      List<Disk.Change> changes = splitCopy.parcelWith(page);
-      leaderState.splitCheckpoint.onRead(splitCopy);
+      List<Disk.Change> changes = splitCopy.chunkWith(page);
+      splitCheckpoint.onRead(splitCopy);
       send(changes, context);
     }
     reading = null;
@@ -291,7 +292,7 @@ final class SplitSender {
       return;
     }
     if (splitCopy.isRead()
-        && (childOwnsSlots || splitCopy.isNearlyDone(leaderState.writePipeline.uncommitted()))) {
+        && (childOwnsSlots || splitCopy.isNearlyDone(writePipeline.uncommitted()))) {
       bequeath(context);
     } else if (!splitCopy.isRead()) {
       reading = splitCopy;
@@ -311,75 +312,71 @@ final class SplitSender {
     slots = upper;
     director = null;
     childOwnsSlots = false;
-    boolean held = leaderState.slotOwnership.heldSlots().contains(slots.first());
+    boolean held = slotOwnership.heldSlots().contains(slots.first());
     splitCopy =
         new SplitCopy(
             held ? RowKeys.inheritedWith(slots) : RowKeys.inheritedAgainWith(slots), limits);
-    boolean needsBookmark =
-        keepsBookmarks && held && leaderState.slotOwnership.mayHaveCopiedIn(epoch);
-    leaderState.keyspace.reportTo(splitCopy);
-    long author =
-        ((long) context.self().node() << 48) ^ (leaderState.reign << 32) ^ context.incarnation();
-    SplitTransfer.ChunkId first = leaderState.slotOwnership.beginCopy(epoch, author);
-    splitChunkSender =
-        new SplitChunkSender(child, first, leaderState.writePipeline, limits.patience());
-    if (held && leaderState.splitCheckpoint.isFor(slots, child.shard(), epoch)) {
+    boolean needsCheckpoint = keepsCheckpoints && held && slotOwnership.mayHaveCopiedIn(epoch);
+    keyspace.reportTo(splitCopy);
+    long author = ((long) context.self().node() << 48) ^ (reign << 32) ^ context.incarnation();
+    SplitTransfer.ChunkId first = slotOwnership.beginCopy(epoch, author);
+    splitChunkSender = new SplitChunkSender(child, first, writePipeline, limits.patience());
+    if (held && splitCheckpoint.isFor(slots, child.shard(), epoch)) {
       context.mark("resumed a copy");
-      ShardRow.CopyProgress progress = leaderState.splitCheckpoint.progress();
-      leaderState.splitCheckpoint.onSent(first);
+      ShardRow.CopyProgress progress = splitCheckpoint.progress();
+      splitCheckpoint.onSent(first);
       splitChunkSender.resume(
           splitCopy.resume(progress, voteGarbageCollector.forgottenBelow()),
           progress.labels(),
           context);
       return;
     }
-    leaderState.splitCheckpoint.drop();
-    if (needsBookmark) {
-      leaderState.splitCheckpoint.place(slots, child.shard(), first, splitCopy);
+    splitCheckpoint.drop();
+    if (needsCheckpoint) {
+      splitCheckpoint.place(slots, child.shard(), first, splitCopy);
     }
     splitChunkSender.send(List.of(), false, context);
   }
 
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
-    leaderState.splitCheckpoint.drop();
+    splitCheckpoint.drop();
     partialVoteCollector.share();
     context.mark("gave slots up");
-    var changes = new ArrayList<>(splitCopy.finish(leaderState.writePipeline.uncommitted()));
-    changes.add(new Disk.Put(RowKeys.CENSUS, splitCopy.count()));
-    changes.add(new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(slots)));
+    var changes = new ArrayList<>(splitCopy.finish(writePipeline.uncommitted()));
+    changes.add(new Disk.Put(RowKeys.KEY_COUNT, splitCopy.count()));
+    changes.add(new Disk.Put(RowKeys.OWNERSHIP, ShardRow.OwnershipRecord.to(slots)));
     if (isTransferring()) {
       // An earlier child may have served these slots, and its writes are gone.
       changes.add(
           new Disk.Put(
               RowKeys.LAST_LOSS, new ShardRow.LastLoss(splitChunkSender.label().epoch(), 0)));
     }
-    leaderState.keyspace.part(isTransferring() ? ShardRow.KeyCount.ZERO : splitCopy.count());
+    keyspace.part(isTransferring() ? ShardRow.KeyCount.ZERO : splitCopy.count());
     splitCopy = null;
-    leaderState.slotOwnership.give(
+    slotOwnership.give(
         new ShardMap.Range(slots, splitChunkSender.child(), splitChunkSender.label().epoch()));
     if (childOwnsSlots) {
       finish(context);
       return;
     }
     changes.replaceAll(this::forChild);
-    leaderState.writePipeline.put(
-        RowKeys.BEQUEST, new ShardRow.FinalSplitChunk(splitChunkSender.label(), changes));
+    writePipeline.put(
+        RowKeys.FINAL_CHUNK, new ShardRow.FinalSplitChunk(splitChunkSender.label(), changes));
     splitChunkSender.send(changes, true, context);
     // The child will tell its votes without asking who reads here.
-    leaderState.deferredVoteReplies.discloseAll();
+    deferredVoteReplies.discloseAll();
     prepareHandler.turnAwayStrays(context);
     preparedTransactions.hurryStrays(context);
   }
 
   private void finish(Context context) {
     context.mark("finished a split");
-    RowKeys.ownedWith(slots)
-        .forEach(rows -> leaderState.writePipeline.deleteRange(rows.from(), rows.to()));
-    leaderState.writePipeline.delete(RowKeys.BEQUEST);
+    RowKeys.ownedWith(slots).forEach(rows -> writePipeline.deleteRange(rows.from(), rows.to()));
+    writePipeline.delete(RowKeys.FINAL_CHUNK);
     if (director != null) {
-      leaderState.writePipeline.sendOnceDurable(
-          director, new Resharding.SplitDone(leaderState.shard, splitChunkSender.label().epoch()));
+      writePipeline.sendOnceDurable(
+          director, new Resharding.SplitDone(shard, splitChunkSender.label().epoch()));
     }
     stop(context);
   }
@@ -387,15 +384,14 @@ final class SplitSender {
   /** A child's range must not cover one that the map already gives to another shard. */
   private boolean mayCopyFrom(int slot) {
     return !isTransferring()
-        && leaderState.slotOwnership.map().rangeOf(slot).last()
-            >= leaderState.slotOwnership.heldSlots().last();
+        && slotOwnership.map().rangeOf(slot).last() >= slotOwnership.heldSlots().last();
   }
 
   private void send(List<Disk.Change> changes, Context context) {
     if (!changes.isEmpty() && !childOwnsSlots) {
-      leaderState.splitCheckpoint.onSent(splitChunkSender.label());
+      splitCheckpoint.onSent(splitChunkSender.label());
       splitChunkSender.send(changes.stream().map(this::forChild).toList(), false, context);
-      if (splitChunkSender.label().parcel() >= LONG_COPY_PARCELS) {
+      if (splitChunkSender.label().parcel() >= LONG_COPY_CHUNKS) {
         keepLead(true, context);
       }
     }
@@ -413,7 +409,7 @@ final class SplitSender {
           case Disk.Put(_, ShardRow.Prepared held) -> held.slots();
           default -> List.of();
         };
-    var lower = new SlotRange(leaderState.slotOwnership.heldSlots().first(), slots.first() - 1);
+    var lower = new SlotRange(slotOwnership.heldSlots().first(), slots.first() - 1);
     return parts.stream().anyMatch(slots::contains) && parts.stream().anyMatch(lower::contains)
         ? new Disk.Delete(RowKeys.of(change))
         : change;
@@ -423,14 +419,14 @@ final class SplitSender {
   private void keepLead(boolean keep, Context context) {
     if (keep != keepsLead) {
       keepsLead = keep;
-      context.send(context.self(Table.REPLICA), new Table.KeepLeadership(leaderState.reign, keep));
+      context.send(context.self(Table.REPLICA), new Table.KeepLeadership(reign, keep));
     }
   }
 
   private void stop(Context context) {
     context.cancel(LeaderTimer.RESEND_PARCEL);
     keepLead(false, context);
-    leaderState.keyspace.reportTo(null);
+    keyspace.reportTo(null);
     splitChunkSender = null;
     slots = null;
     splitCopy = null;
@@ -442,13 +438,13 @@ final class SplitSender {
     return owned.first() == slots.first() && owned.last() >= slots.last();
   }
 
-  private static boolean isOrdered(ShardMap.Range gift, Resharding.Split order) {
-    return gift.first() == order.at() && gift.owner().shard() == order.child().shard();
+  private static boolean isOrdered(ShardMap.Range ceded, Resharding.Split order) {
+    return ceded.first() == order.at() && ceded.owner().shard() == order.child().shard();
   }
 
   /** An unrelated child would begin empty, though the table of the first may have survived. */
-  private static boolean mayRepeat(ShardMap.Range gift, Resharding.Split order) {
-    return isOrdered(gift, order) || order.child().shard() < Resharding.FIRST_UNRELATED_CHILD;
+  private static boolean mayRepeat(ShardMap.Range ceded, Resharding.Split order) {
+    return isOrdered(ceded, order) || order.child().shard() < Resharding.FIRST_UNRELATED_CHILD;
   }
 
   private boolean isUnderWay(long epoch) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 /**
  * What a splitting shard and its child say to each other. Nobody else may rely on it.
  *
- * <p>The parent's leader sends its child a <em>copy</em>: numbered parcels of changes, one at a
+ * <p>The parent's leader sends its child a <em>copy</em>: numbered chunks of changes, one at a
  * time, which make the child's table what the parent's would be without the slots that it keeps.
  * See {@link SplitSender} for the one side and {@link SplitReceiver} for the other.
  */
@@ -29,7 +29,7 @@ public final class SplitTransfer {
   public sealed interface Message {}
 
   /**
-   * Names a parcel. Later parcels have greater names.
+   * Names a chunk. Later chunks have greater names.
    *
    * @param epoch that of the split
    * @param copy logged by the parent before it is used, so a deposed leader's is never the greatest
@@ -76,8 +76,8 @@ public final class SplitTransfer {
   }
 
   /**
-   * The first parcel of a copy that goes on from a {@link SplitCheckpoint}, and has the child drop
-   * only what its changes delete. A child whose last parcel is none of those named answers {@link
+   * The first chunk of a copy that goes on from a {@link SplitCheckpoint}, and has the child drop
+   * only what its changes delete. A child whose last chunk is none of those named answers {@link
    * Mismatch}.
    */
   public record Resume(SplitChunk first, List<ChunkId> after) implements Message {
@@ -87,17 +87,17 @@ public final class SplitTransfer {
   }
 
   /**
-   * Asks whether the child can take, or has taken, the parcel that its parent is waiting on. It is
+   * Asks whether the child can take, or has taken, the chunk that its parent is waiting on. It is
    * sent only during a reconciliation, and answered only if not, by {@link Mismatch}.
    */
   public record CheckPosition(ChunkId label, Ref<Message> parent) implements Message {}
 
   /**
-   * The child will never acknowledge this parcel. Unless the parent's leader has been deposed or
-   * has gone on to a later parcel, one of the two tables has gone back in time, or a {@link Resume}
-   * does not fit.
+   * The child will never acknowledge this chunk. Unless the parent's leader has been deposed or has
+   * gone on to a later chunk, one of the two tables has gone back in time, or a {@link Resume} does
+   * not fit.
    *
-   * @param taken the last parcel that the child has logged
+   * @param taken the last chunk that the child has logged
    * @param owned the slots that the child has already, with those that it has handed on. They may
    *     be others, if its table is that of an earlier shard whose id the topology has lost
    */

@@ -9,11 +9,11 @@ import java.util.Optional;
  * it has come after each. A step counts only if it is committed, which is before the next leader
  * reads the log. So no time is counted twice, and the timer is never early.
  *
- * <p>Steps grow with the reign. A change of leader loses at most the shortest step or a fifth of
- * the reign, and a leader that stays soon logs nothing but the ends.
+ * <p>Steps grow with the leadership. A change of leader loses at most the shortest step or a fifth
+ * of the leadership, and a leader that stays soon logs nothing but the ends.
  */
 final class SteppedTimer {
-  private static final int STEPS_IN_REIGN = 4;
+  private static final int STEPS_IN_LEADERSHIP = 4;
 
   private final LeaderTimer leaderTimer;
   private final Duration length;
@@ -55,7 +55,7 @@ final class SteppedTimer {
     Duration step = step();
     elapsed = elapsed.plus(step);
     if (shortestStep.compareTo(length) < 0) {
-      stride = least(stride.plus(step.dividedBy(STEPS_IN_REIGN)), length);
+      stride = least(stride.plus(step.dividedBy(STEPS_IN_LEADERSHIP)), length);
     }
     if (elapsed.compareTo(length) < 0) {
       return false;

@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -29,7 +30,10 @@ final class VerifiedRecoveryPoints {
   /** The subject of all of a split's messages. Only the latest from each shard is kept. */
   private static final String SPLIT = "split";
 
-  private final LeaderState leaderState;
+  private final int shard;
+  private final long reign;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
   private final String fetcher;
   private final int patience;
   private final Map<Integer, LogDependency> origins = new TreeMap<>();
@@ -61,22 +65,30 @@ final class VerifiedRecoveryPoints {
   }
 
   VerifiedRecoveryPoints(
-      LeaderState leaderState, String fetcher, ParticipantSettings participantSettings) {
+      int shard,
+      long reign,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      String fetcher,
+      ParticipantSettings participantSettings) {
     this.fetcher = fetcher;
-    this.leaderState = leaderState;
+    this.shard = shard;
+    this.reign = reign;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
     patience = participantSettings.patience().beforeResolving();
   }
 
   /** Asks ahead for what the decision on this attempt will need. */
-  void expectFellowsOf(PendingRequest pendingRequest, Context context) {
+  void expectPeersOf(PendingRequest pendingRequest, Context context) {
 
     var unheard = new ArrayList<ShardMap.Owner>(0);
     for (int slot : pendingRequest.slots) {
-      ShardMap.Owner fellow = leaderState.slotOwnership.map().ownerOf(slot);
-      if (fellow.shard() != leaderState.shard
-          && !origins.containsKey(fellow.shard())
-          && expected.putIfAbsent(fellow.shard(), patience) == null) {
-        unheard.add(fellow);
+      ShardMap.Owner peer = slotOwnership.map().ownerOf(slot);
+      if (peer.shard() != shard
+          && !origins.containsKey(peer.shard())
+          && expected.putIfAbsent(peer.shard(), patience) == null) {
+        unheard.add(peer);
       }
     }
     if (!unheard.isEmpty()) {
@@ -85,16 +97,14 @@ final class VerifiedRecoveryPoints {
   }
 
   /**
-   * Whether a vote should wait a little for that. Else a fellow that failed just after the commit
+   * Whether a vote should wait a little for that. Else a peer that failed just after the commit
    * would keep its keys locked here.
    */
   boolean delays(PendingRequest pendingRequest) {
     return !expected.isEmpty()
         && pendingRequest.slots.stream()
             .anyMatch(
-                slot ->
-                    expected.getOrDefault(leaderState.slotOwnership.map().ownerOf(slot).shard(), 0)
-                        > 0);
+                slot -> expected.getOrDefault(slotOwnership.map().ownerOf(slot).shard(), 0) > 0);
   }
 
   /**
@@ -123,7 +133,7 @@ final class VerifiedRecoveryPoints {
     var unheard = new ArrayList<LogDependency>(0);
     for (LogDependency place : dependencies) {
       if (!isVerified(place)) {
-        if (place.shard() == leaderState.shard) {
+        if (place.shard() == shard) {
           // This shard may have lost that vote, and cast another since.
           context.mark("dropped a position under another recovery point");
           return false;
@@ -132,7 +142,7 @@ final class VerifiedRecoveryPoints {
       }
     }
     if (unheard.isEmpty()) {
-      dependencies.forEach(leaderState.writePipeline::dependOn);
+      dependencies.forEach(writePipeline::dependOn);
       return true;
     }
     Queue queue = hold(subject, message, unheard.getLast());
@@ -146,9 +156,10 @@ final class VerifiedRecoveryPoints {
   /** Its sender may be in no map. Only the sender's own position, the first, is verified. */
   private boolean admitsOfSplit(
       Object message, int node, List<LogDependency> dependencies, Context context) {
+    Require.ofSender(!dependencies.isEmpty(), "the end of a split has its sender's position");
     LogDependency place = dependencies.getFirst();
     if (isVerified(place)) {
-      dependencies.forEach(leaderState.writePipeline::dependOn);
+      dependencies.forEach(writePipeline::dependOn);
       return true;
     }
     var sender = new ShardMap.Owner(place.shard(), List.of(node), ShardMap.FOUNDING);
@@ -160,13 +171,13 @@ final class VerifiedRecoveryPoints {
   List<Object> heard(RecoveryPointCheck.Verified news, Context context) {
     RecoveryPointCheck.RequestId requestId = news.name();
     if (requestId.incarnation() != context.incarnation()
-        || requestId.reign() != leaderState.reign
+        || requestId.reign() != reign
         || requestId.number() <= invalidated) {
       return List.of();
     }
-    leaderState.deferredVoteReplies.stir();
     var released = new ArrayList<>();
     for (LogDependency origin : news.origins()) {
+      Require.ofSender(origin.equals(origin.origin()), "an answer names only a recovery point");
       origins.put(origin.shard(), origin);
       expected.remove(origin.shard());
       Queue queue = queues.remove(origin.shard());
@@ -209,16 +220,16 @@ final class VerifiedRecoveryPoints {
     invalidated = requests;
   }
 
-  void patrol(Set<AttemptId> undecided) {
-    if (expected.containsValue(1)) {
-      leaderState.deferredVoteReplies.stir();
-    }
+  /** Returns whether some votes have now waited long enough. */
+  boolean patrol(Set<AttemptId> undecided) {
+    boolean waitEnds = expected.containsValue(1);
     expected.replaceAll((_, patrols) -> Math.max(0, patrols - 1));
     for (Queue queue : queues.values()) {
       queue.patrolsLeft = Math.max(0, queue.patrolsLeft - 1);
       queue.held.keySet().removeIf(subject -> isSettled(subject, undecided));
     }
     queues.values().removeIf(queue -> queue.held.isEmpty());
+    return waitEnds;
   }
 
   private static boolean isSettled(Object subject, Set<AttemptId> undecided) {
@@ -233,13 +244,11 @@ final class VerifiedRecoveryPoints {
     return place
         .origin()
         .equals(
-            place.shard() == leaderState.shard
-                ? leaderState.writePipeline.recoveryPoint()
-                : origins.get(place.shard()));
+            place.shard() == shard ? writePipeline.recoveryPoint() : origins.get(place.shard()));
   }
 
   private boolean isInMap(LogDependency position) {
-    return !leaderState.slotOwnership.map().rangesOf(position.shard()).isEmpty();
+    return !slotOwnership.map().rangesOf(position.shard()).isEmpty();
   }
 
   private Queue hold(Object subject, Object message, LogDependency awaited) {
@@ -260,13 +269,12 @@ final class VerifiedRecoveryPoints {
   /** This node's link to a leader may be cut, so a repeat goes to the followers' nodes too. */
   private void request(List<ShardMap.Owner> shards, boolean isRepeat, Context context) {
     int self = context.self().node();
-    var requestId =
-        new RecoveryPointCheck.RequestId(context.incarnation(), leaderState.reign, ++requests);
+    var requestId = new RecoveryPointCheck.RequestId(context.incarnation(), reign, ++requests);
     var request =
         new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD));
     context.send(RecoveryPointCheck.FETCHER.at(self, fetcher), request);
     if (isRepeat) {
-      leaderState.slotOwnership.map().rangesOf(leaderState.shard).stream()
+      slotOwnership.map().rangesOf(shard).stream()
           .flatMap(range -> range.owner().nodes().stream())
           .filter(node -> node != self)
           .forEach(node -> context.send(RecoveryPointCheck.FETCHER.at(node, fetcher), request));
@@ -278,7 +286,7 @@ final class VerifiedRecoveryPoints {
     var wanted = new HashSet<Integer>();
     places.forEach(place -> wanted.add(place.shard()));
     var owners = new ArrayList<ShardMap.Owner>();
-    for (ShardMap.Range range : leaderState.slotOwnership.map().ranges()) {
+    for (ShardMap.Range range : slotOwnership.map().ranges()) {
       if (wanted.remove(range.owner().shard())) {
         owners.add(range.owner());
       }

@@ -12,10 +12,11 @@ import java.util.Optional;
 /**
  * Deletes the votes that nobody can need any more, a range of stamps at a time.
  *
- * <p>Each period, the shard seals the stamps that it had seen a period ago, and asks the
- * <em>dean</em>, which owns the first slot, to do the same. The dean asks every other shard. Once
- * no slot has anything undecided below a seal, the dean's votes there go, and it says so to whoever
- * asks next. So a period costs each shard a few messages, however many shards there are.
+ * <p>Each period, the shard seals the stamps that it had seen a period ago, and asks the <em>GC
+ * coordinator</em>, which owns the first slot, to do the same. The GC coordinator asks every other
+ * shard. Once no slot has anything undecided below a seal, the GC coordinator's votes there go, and
+ * it says so to whoever asks next. So a period costs each shard a few messages, however many shards
+ * there are.
  *
  * <p>It counts slots and not shards, so a child that it has not heard of is not overlooked. No
  * clock is read: the timer only decides how late an honest attempt may be.
@@ -24,7 +25,9 @@ import java.util.Optional;
  * cannot need.
  */
 final class VoteGarbageCollector {
-  private final LeaderState leaderState;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final FollowerRelay.Sender relay;
   private final PreparedTransactions preparedTransactions;
   private final PartialVoteCollector partialVoteCollector;
   private final SteppedTimer timer;
@@ -43,11 +46,15 @@ final class VoteGarbageCollector {
   private boolean answersLost;
 
   VoteGarbageCollector(
-      LeaderState leaderState,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      FollowerRelay.Sender relay,
       PreparedTransactions preparedTransactions,
       PartialVoteCollector partialVoteCollector,
       ParticipantSettings participantSettings) {
-    this.leaderState = leaderState;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.relay = relay;
     this.preparedTransactions = preparedTransactions;
     this.partialVoteCollector = partialVoteCollector;
     upkeep = participantSettings.upkeep();
@@ -106,7 +113,7 @@ final class VoteGarbageCollector {
     }
     if (answersLost) {
       answersLost = false;
-      askToSeal(leaderState.slotOwnership.slots(), context);
+      askToSeal(slotOwnership.slots(), context);
       partialVoteCollector.sweep(marks.forgottenBelow(), context);
       if (isStalled()) {
         partialVoteCollector.canvass(lastSeal, context);
@@ -123,9 +130,9 @@ final class VoteGarbageCollector {
       return;
     }
     if (nextSeal == 0 && marks.forgottenBelow() >= marks.votedBelow()) {
-      leaderState.writePipeline.delete(RowKeys.FORGETTING);
+      writePipeline.delete(RowKeys.FORGETTING);
     } else {
-      leaderState.writePipeline.put(
+      writePipeline.put(
           RowKeys.FORGETTING,
           new ShardRow.VoteGcProgress(timer.elapsedMillis(), nextSeal, lastSeal, stalledPeriods));
     }
@@ -134,20 +141,20 @@ final class VoteGarbageCollector {
   void asked(PeerShard.Seal seal) {
     raise(0, seal.below(), 0);
     if (preparedTransactions.oldestStamp() >= seal.below()) {
-      leaderState.writePipeline.sendOnceDurable(
-          seal.asker(), new PeerShard.Settled(leaderState.slotOwnership.slots(), seal.below()));
+      writePipeline.sendOnceDurable(
+          seal.asker(), new PeerShard.Settled(slotOwnership.slots(), seal.below()));
     }
-    leaderState.slotOwnership.reroute(seal.slot(), seal.asker());
-    if (leaderState.slotOwnership.owns(PeerShard.DEANS_SLOT)) {
-      answerAsDean(seal);
+    slotOwnership.reroute(seal.slot(), seal.asker());
+    if (slotOwnership.owns(PeerShard.DEANS_SLOT)) {
+      answerAsGcCoordinator(seal);
     }
   }
 
   /** It keeps asking until the asker's votes can go, just as if they were its own. */
-  private void answerAsDean(PeerShard.Seal seal) {
+  private void answerAsGcCoordinator(PeerShard.Seal seal) {
     raise(0, 0, seal.below());
     if (marks.forgottenBelow() > 0) {
-      leaderState.writePipeline.sendOnceDurable(
+      writePipeline.sendOnceDurable(
           seal.asker(), new PeerShard.Settled(SlotRange.ALL, marks.forgottenBelow()));
     }
   }
@@ -162,7 +169,7 @@ final class VoteGarbageCollector {
   }
 
   private void periodEnded(Context context) {
-    SlotRange owned = leaderState.slotOwnership.slots();
+    SlotRange owned = slotOwnership.slots();
     // What is sealed only now stays for a period, so that a late attempt gets a plain refusal.
     long allSettledBelow = Math.min(lastSeal, settledBelow.leastOutside(owned));
     lastSeal = nextSeal;
@@ -174,7 +181,7 @@ final class VoteGarbageCollector {
         && preparedTransactions.oldestStamp() >= allSettledBelow) {
       context.mark(
           owned.contains(PeerShard.DEANS_SLOT) ? "forgot votes" : "forgot votes on advice");
-      leaderState.writePipeline.deleteRange(
+      writePipeline.deleteRange(
           RowKeys.votesFrom(marks.forgottenBelow()), RowKeys.votesFrom(allSettledBelow));
       raise(allSettledBelow, 0, 0);
       stalledPeriods = 0;
@@ -194,7 +201,7 @@ final class VoteGarbageCollector {
   }
 
   private void askToSeal(SlotRange owned, Context context) {
-    ShardMap map = leaderState.slotOwnership.map();
+    ShardMap map = slotOwnership.map();
     if (!owned.contains(PeerShard.DEANS_SLOT)) {
       ShardMap.Range dean = map.rangeOf(PeerShard.DEANS_SLOT);
       askToSeal(dean.slots().without(owned).getFirst(), dean.owner(), context);
@@ -209,14 +216,13 @@ final class VoteGarbageCollector {
     }
   }
 
-  private void askToSeal(SlotRange slots, ShardMap.Owner fellow, Context context) {
+  private void askToSeal(SlotRange slots, ShardMap.Owner peer, Context context) {
     var seal = new PeerShard.Seal(lastSeal, slots.last(), context.self(PeerShard.SHARD));
-    for (int node : fellow.nodes()) {
-      leaderState.writePipeline.sendOnceDurable(PeerShard.at(node, fellow.shard()), seal);
+    for (int node : peer.nodes()) {
+      writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), seal);
     }
     if (isStalled()) {
-      FollowerRelay.ask(
-          leaderState, fellow, asker -> new PeerShard.Seal(lastSeal, slots.last(), asker), context);
+      relay.ask(peer, asker -> new PeerShard.Seal(lastSeal, slots.last(), asker), context);
     }
   }
 
@@ -229,7 +235,7 @@ final class VoteGarbageCollector {
               Math.max(forgottenBelow, marks.forgottenBelow()),
               Math.max(sealedBelow, marks.sealedBelow()),
               Math.max(votedBelow, marks.votedBelow()));
-      leaderState.writePipeline.put(RowKeys.WATERMARKS, marks);
+      writePipeline.put(RowKeys.WATERMARKS, marks);
     }
   }
 }

@@ -22,9 +22,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A reign's writes, and the messages that wait for them. A leader may be deposed without knowing
- * it, and then its last writes never happened. So nothing leaves until all the writes before it are
- * committed, and no answer about the present leaves until the reign is known to have lasted.
+ * A leadership's writes, and the messages that wait for them. A leader may be deposed without
+ * knowing it, and then its last writes never happened. So nothing leaves until all the writes
+ * before it are committed, and no answer about the present leaves until the leadership is known to
+ * have lasted.
  */
 final class WritePipeline {
   private final long reign;
@@ -36,7 +37,7 @@ final class WritePipeline {
   private long writesDone;
   private long confirmsSent;
   private long confirmsDone;
-  private int letters;
+  private int messages;
 
   /** The last write whose loss would make a read's answer wrong. */
   private long writeForReads;
@@ -57,21 +58,21 @@ final class WritePipeline {
   /** A change to one of these rows is marked in the same write: see {@link SplitCheckpoint}. */
   private List<RowKeys.Range> marked = List.of();
 
-  private record Letter<M>(Ref<M> to, M message) {
+  private record Outgoing<M>(Ref<M> to, M message) {
     void send(Context context) {
       context.send(to, message);
     }
   }
 
   /** A read's answer, with the write and the confirmation that it waits for. */
-  private record Answer(Letter<?> letter, int bytes, long write, long confirm) {}
+  private record Answer(Outgoing<?> outgoing, int bytes, long write, long confirm) {}
 
   /** One trip to the table, with what is sent after it. */
   private static final class Round {
     /** Only the last change to each row: a hot key is written once for many attempts. */
     final Map<Bytes, Disk.Change> changes = new LinkedHashMap<>();
 
-    final List<Letter<?>> letters = new ArrayList<>();
+    final List<Outgoing<?>> messages = new ArrayList<>();
     boolean needsProof;
     boolean hurried;
     long bytes;
@@ -164,8 +165,8 @@ final class WritePipeline {
   /** Whether this message is still waiting to leave. */
   boolean isHolding(Object message) {
     return Stream.concat(sent.stream(), Stream.of(open))
-        .flatMap(round -> round.letters.stream())
-        .anyMatch(letter -> letter.message().equals(message));
+        .flatMap(round -> round.messages.stream())
+        .anyMatch(outgoing -> outgoing.message().equals(message));
   }
 
   /** The number of the write that takes the changes made now. */
@@ -175,8 +176,8 @@ final class WritePipeline {
 
   /** For a message that is true for ever once the changes so far are committed, such as a vote. */
   <M> void sendOnceDurable(Ref<M> to, M message) {
-    open.letters.add(new Letter<>(to, message));
-    letters++;
+    open.messages.add(new Outgoing<>(to, message));
+    messages++;
     if (message instanceof Shard.Voted voted) {
       weigh(voted.vote().resultBytes());
     }
@@ -197,12 +198,12 @@ final class WritePipeline {
     open.hurried |= provedByWrite;
     int weight = answer.vote().resultBytes();
     long confirm = provedByWrite ? 0 : confirmsSent + 1;
-    answers.add(new Answer(new Letter<>(to, answer), weight, writeForReads, confirm));
+    answers.add(new Answer(new Outgoing<>(to, answer), weight, writeForReads, confirm));
     confirmForReads = Math.max(confirmForReads, confirm);
     bytes += weight;
   }
 
-  /** Notes that the changes so far show in reads, and would be lost with this reign. */
+  /** Notes that the changes so far show in reads, and would be lost with this leadership. */
   void keepReadsBehind() {
     writeForReads = hasUnsentChanges() ? nextWrite() : writesSent;
   }
@@ -225,7 +226,7 @@ final class WritePipeline {
 
   /** Whether someone waits for the next round. Changes alone can wait for company. */
   boolean isUrgent() {
-    return open.hurried || !open.letters.isEmpty();
+    return open.hurried || !open.messages.isEmpty();
   }
 
   boolean awaitsWrite() {
@@ -237,7 +238,7 @@ final class WritePipeline {
   }
 
   int heldMessages() {
-    return letters + answers.size();
+    return messages + answers.size();
   }
 
   long heldBytes() {
@@ -255,7 +256,7 @@ final class WritePipeline {
     Ref<Table.Request> table = context.self(Table.REPLICA);
     if (hasUnsentChanges()) {
 
-      // A committed write proves the reign just as well as a confirmation.
+      // A committed write proves the leadership just as well as a confirmation.
       context.send(
           table,
           new Table.Write(
@@ -288,6 +289,7 @@ final class WritePipeline {
   }
 
   void confirmed(long number, Context context) {
+    Require.ofSender(number <= confirmsSent, "only what was asked is confirmed");
     confirmsDone = Math.max(confirmsDone, number);
     release(context);
   }
@@ -300,17 +302,18 @@ final class WritePipeline {
   private void release(Context context) {
     while (!sent.isEmpty() && isDone(sent.getFirst())) {
       Round round = sent.removeFirst();
-      round.letters.forEach(letter -> letter.send(context));
-      letters -= round.letters.size();
+      round.messages.forEach(outgoing -> outgoing.send(context));
+      messages -= round.messages.size();
       bytes -= round.bytes;
     }
     while (!answers.isEmpty()
         && answers.getFirst().write() <= writesDone
         && answers.getFirst().confirm() <= confirmsDone) {
       Answer answer = answers.removeFirst();
-      answer.letter().send(context);
+      answer.outgoing().send(context);
       bytes -= answer.bytes();
     }
+    Require.that(messages >= 0 && bytes >= 0, "what is released was counted");
   }
 
   private boolean isDone(Round round) {

@@ -256,7 +256,8 @@ class LateVoteTest {
   }
 
   private static SplitTransfer.SplitChunk lastChunk(LogDependency position) {
-    var deed = new Disk.Put(RowKeys.DEED, ShardRow.OwnershipRecord.to(new SlotRange(4_096, 8_191)));
+    var deed =
+        new Disk.Put(RowKeys.OWNERSHIP, ShardRow.OwnershipRecord.to(new SlotRange(4_096, 8_191)));
     return new SplitTransfer.SplitChunk(
         new SplitTransfer.ChunkId(1, 1, 0, 1),
         List.of(deed),

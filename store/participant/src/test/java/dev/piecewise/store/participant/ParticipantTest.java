@@ -80,7 +80,7 @@ class ParticipantTest {
     assertThat(store.run(claim(KEY_ELSEWHERE, NO_DEADLINE)))
         .isEqualTo(new Vote.Known(NO_DEADLINE.until(1_000)));
     assertThat(store.tables.getFirst().rows)
-        .containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 2));
+        .containsEntry(RowKeys.KEY_COUNT, new ShardRow.KeyCount(0, 2));
   }
 
   @Test
@@ -93,7 +93,7 @@ class ParticipantTest {
 
     store.simulation.runFor(RETENTION.multipliedBy(4));
     assertThat(store.run(claim(KEY, NO_DEADLINE))).isEqualTo(new Vote.Known(NO_DEADLINE));
-    assertThat(rows).containsEntry(RowKeys.CENSUS, new ShardRow.KeyCount(0, 1));
+    assertThat(rows).containsEntry(RowKeys.KEY_COUNT, new ShardRow.KeyCount(0, 1));
   }
 
   @Test
@@ -122,7 +122,7 @@ class ParticipantTest {
     }
     store.simulation.runFor(RETENTION.multipliedBy(2));
     assertThat(store.tables.getFirst().rows)
-        .containsOnlyKeys(RowKeys.CENSUS, RowKeys.GENERATION, RowKeys.WATERMARKS);
+        .containsOnlyKeys(RowKeys.KEY_COUNT, RowKeys.GENERATION, RowKeys.WATERMARKS);
   }
 
   @Test

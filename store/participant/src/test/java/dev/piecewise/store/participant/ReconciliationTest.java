@@ -202,7 +202,7 @@ class ReconciliationTest {
     large.forEach(key -> store.run(new Op.Set(key, Bytes.of("x".repeat(2_000)))));
     split();
     var partial = new TreeMap<>(store.tables.get(1).rows);
-    partial.keySet().removeAll(List.of(RowKeys.DEED, RowKeys.CENSUS));
+    partial.keySet().removeAll(List.of(RowKeys.OWNERSHIP, RowKeys.KEY_COUNT));
     partial.remove(RowKeys.bodyOf(RowKeys.data(large.getLast())));
     rollBack(1, partial);
 
@@ -296,7 +296,7 @@ class ReconciliationTest {
 
       assertThat(rows).containsEntry(RowKeys.LAST_LOSS, new ShardRow.LastLoss(88, 0));
     }
-    assertThat(rows).doesNotContainKey(RowKeys.DEED);
+    assertThat(rows).doesNotContainKey(RowKeys.OWNERSHIP);
   }
 
   @Test
@@ -532,7 +532,7 @@ class ReconciliationTest {
   }
 
   private long census(int shard) {
-    return ((ShardRow.KeyCount) store.tables.get(shard).rows.get(RowKeys.CENSUS)).keys();
+    return ((ShardRow.KeyCount) store.tables.get(shard).rows.get(RowKeys.KEY_COUNT)).keys();
   }
 
   private static Subtransaction add(int shard) {

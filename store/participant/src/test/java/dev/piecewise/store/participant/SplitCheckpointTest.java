@@ -174,7 +174,7 @@ class SplitCheckpointTest {
                       row instanceof ShardRow.Data(VersionedValue versionedValue)
                           && versionedValue.isPresent())
               .count();
-      assertThat(table.rows.get(RowKeys.CENSUS)).isEqualTo(new ShardRow.KeyCount(keys, 0));
+      assertThat(table.rows.get(RowKeys.KEY_COUNT)).isEqualTo(new ShardRow.KeyCount(keys, 0));
     }
     assertNoBookmark();
   }
@@ -223,10 +223,10 @@ class SplitCheckpointTest {
       }
       store.simulation.runFor(Duration.ofMillis(1));
       assertBookmarkIsTrue();
-      if (given == null && parent.rows.containsKey(RowKeys.BEQUEST)) {
+      if (given == null && parent.rows.containsKey(RowKeys.FINAL_CHUNK)) {
         given = upperRows(parent);
       }
-      if (inherited == null && child().rows.containsKey(RowKeys.DEED)) {
+      if (inherited == null && child().rows.containsKey(RowKeys.OWNERSHIP)) {
         inherited = upperRows(child());
       }
     }

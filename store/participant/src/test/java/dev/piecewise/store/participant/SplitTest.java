@@ -149,7 +149,7 @@ class SplitTest {
   }
 
   private static long census(SteadyTable table) {
-    return ((ShardRow.KeyCount) table.rows.get(RowKeys.CENSUS)).keys();
+    return ((ShardRow.KeyCount) table.rows.get(RowKeys.KEY_COUNT)).keys();
   }
 
   private static long keysIn(SteadyTable table) {

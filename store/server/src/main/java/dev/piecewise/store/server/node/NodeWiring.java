@@ -157,11 +157,15 @@ public final class NodeWiring {
                 .countingMail(
                     memory.shards,
                     mail -> mail instanceof Shard.Voted voted ? voted.vote().resultBytes() : 0),
-            MachineBinding.of(NodeAgent.blueprint(_ -> hostSetting(place.getAsLong(), tables.get()), placement))
+            MachineBinding.of(
+                    NodeAgent.blueprint(
+                        _ -> hostSetting(place.getAsLong(), tables.get()), placement))
                 .storing(StorageKind.SHARED_LOG),
             bind(List.of(Witness.STORE), _ -> witnessStore.get()),
             MachineBinding.of(ReplicaSupervisor.blueprint()).placedWith("shard"),
-            MachineBinding.of(PlacementDirectory.blueprint(config.foundingChart().withFoundingWitness(witness), placement))
+            MachineBinding.of(
+                    PlacementDirectory.blueprint(
+                        config.foundingChart().withFoundingWitness(witness), placement))
                 .placedWith("shard"),
             bind(
                 AutoSplitter.INTERFACES,

@@ -1,0 +1,89 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import java.util.List;
+import java.util.Optional;
+
+/** A leader's side of a {@link Reconciliation}, which an operator begins after a loss. */
+final class ReconciliationHandler {
+  private final int shard;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final Keyspace keyspace;
+  private final VerifiedRecoveryPoints verifiedRecoveryPoints;
+  private final long forcedAt;
+  private final PreparedTransactions preparedTransactions;
+  private final VoteGarbageCollector voteGarbageCollector;
+  private final PartialVoteCollector partialVoteCollector;
+  private final SplitSender splitSender;
+  private final SplitReceiver splitReceiver;
+  private final SplitChildRecovery splitChildRecovery;
+  private final OutcomeSearch outcomeSearch;
+
+  ReconciliationHandler(
+      int shard,
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      Keyspace keyspace,
+      VerifiedRecoveryPoints verifiedRecoveryPoints,
+      long forcedAt,
+      PreparedTransactions preparedTransactions,
+      VoteGarbageCollector voteGarbageCollector,
+      PartialVoteCollector partialVoteCollector,
+      SplitSender splitSender,
+      SplitReceiver splitReceiver,
+      SplitChildRecovery splitChildRecovery,
+      OutcomeSearch outcomeSearch) {
+    this.shard = shard;
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.keyspace = keyspace;
+    this.verifiedRecoveryPoints = verifiedRecoveryPoints;
+    this.forcedAt = forcedAt;
+    this.preparedTransactions = preparedTransactions;
+    this.voteGarbageCollector = voteGarbageCollector;
+    this.partialVoteCollector = partialVoteCollector;
+    this.splitSender = splitSender;
+    this.splitReceiver = splitReceiver;
+    this.splitChildRecovery = splitChildRecovery;
+    this.outcomeSearch = outcomeSearch;
+  }
+
+  void take(Reconciliation.Order order, Context context) {
+    switch (order) {
+      case Reconciliation.Inspect inspect -> inspect(inspect, context);
+      case Reconciliation.HandOver(var range) -> splitSender.handOver(range, context);
+      case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
+      case Reconciliation.NoteLoss(long name) -> keyspace.noteLoss(name, forcedAt);
+      case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
+      case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
+        context.mark(commit ? "was forced to commit" : "was forced to abort");
+        preparedTransactions.decide(attemptId, commit, context);
+      }
+    }
+  }
+
+  private void inspect(Reconciliation.Inspect order, Context context) {
+    // A forced log goes on without a rollback check.
+    verifiedRecoveryPoints.invalidateAll();
+    boolean owner = slotOwnership.ownsAny();
+    if (owner) {
+      voteGarbageCollector.restoreSeal(order.forgottenBelow(), context);
+      splitSender.checkChild(context);
+    }
+    writePipeline.sendOnceConfirmed(
+        order.reconciler(),
+        new Reconciliation.State(
+            order.round(),
+            shard,
+            owner ? Optional.of(slotOwnership.heldSlots()) : Optional.empty(),
+            owner ? slotOwnership.splitPoints() : List.of(),
+            slotOwnership.rangeStarts(),
+            splitReceiver.epoch(),
+            splitSender.isTransferring(),
+            Math.max(voteGarbageCollector.forgottenBelow(), partialVoteCollector.thinnedBelow()),
+            preparedTransactions.possibleOrphans(order.forgottenBelow()),
+            preparedTransactions.oldestOrphans()));
+  }
+}
