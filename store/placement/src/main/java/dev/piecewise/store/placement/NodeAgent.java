@@ -1,7 +1,6 @@
 package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Blueprint;
-import java.util.function.IntFunction;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Makes one node's replicas match the chart, tells the node's machines where the shards are, and
@@ -129,8 +129,10 @@ public final class NodeAgent implements Machine<Object> {
   }
 
   /** Takes the setting anew at each start. */
-  public static Blueprint blueprint(IntFunction<Setting> settingOfNode, PlacementSettings settings) {
-    return new Blueprint(INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings));
+  public static Blueprint blueprint(
+      IntFunction<Setting> settingOfNode, PlacementSettings settings) {
+    return new Blueprint(
+        INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings));
   }
 
   /** The disk of a node's host in a new cluster. */

@@ -64,11 +64,11 @@ public final class PlacementDirectory implements Machine<Object> {
   }
 
   public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
-return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
-}
+    return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
+  }
 
-@Override
-public void receive(Object message, Context context) {
+  @Override
+  public void receive(Object message, Context context) {
     switch (message) {
       case Table.Reply reply -> hearTable(reply, context);
       case DirectoryProtocol.RecoveredFromDisks recoveredFromDisks ->

@@ -22,9 +22,9 @@ public final class ReplicaSupervisor implements Machine<Object> {
 
   private boolean leaving;
 
-public static Blueprint blueprint() {
-return new Blueprint(INTERFACES, _ -> new ReplicaSupervisor());
-}
+  public static Blueprint blueprint() {
+    return new Blueprint(INTERFACES, _ -> new ReplicaSupervisor());
+  }
 
   /** Each is created before the one that speaks to it first. */
   @Override

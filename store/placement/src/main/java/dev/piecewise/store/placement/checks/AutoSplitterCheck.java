@@ -1,11 +1,11 @@
 package dev.piecewise.store.placement.checks;
 
-import dev.piecewise.machine.Blueprint;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
@@ -92,7 +92,9 @@ final class AutoSplitterCheck {
         .of(
             Piece.real("splitter")
                 .bind(
-                    new Blueprint(AutoSplitter.INTERFACES, _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1))))
+                    new Blueprint(
+                        AutoSplitter.INTERFACES,
+                        _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1))))
                 .start(Placement.WATCHER.at(NODE)))
         .within(node)
         .faults(Faults.lossy())

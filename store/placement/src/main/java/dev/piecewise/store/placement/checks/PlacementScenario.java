@@ -4,21 +4,17 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
-import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.shard.model.ShardPieces;
 import dev.piecewise.store.contracts.store.ShardMap;
-import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.placement.DirectoryProtocol;
@@ -113,9 +109,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
   /** The same with real tenants, which create all else. Hosts tell these readers of each map. */
   public Piece placementWithTenants(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
-    Piece piece =
-        hosts(patience, readers)
-            .bind(ReplicaSupervisor.blueprint());
+    Piece piece = hosts(patience, readers).bind(ReplicaSupervisor.blueprint());
     for (int node : nodes()) {
       piece = piece.reserve(DirectoryProtocol.directoryAt(node), Map.of());
     }
@@ -127,10 +121,8 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
     var settings = new PlacementSettings(ANY, ANY, patience, 1, replicas(), 4, 64);
     Piece piece =
         Piece.real("placement")
-            .bind(
-                NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
-            .bind(
-                PlacementDirectory.blueprint(founding, settings));
+            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
+            .bind(PlacementDirectory.blueprint(founding, settings));
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()
