@@ -646,6 +646,7 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `old-disk-counts-at-once` also makes the first election a recovery point | Without one a replica throws as it leads, as a node's did |
 | The unit tests' tables start each leadership at a position, and their simulation has fetchers | Assertions are unchanged, but that `CoordinatorTest` now demands the positions in a decision |
 | `BacklogTest` has instant fetchers | It had no recovery point checks. Its limits, load and seeds are unchanged. **With real fetchers it fails**, which is open |
+| `SteadyTable` announces no first leadership once a test has begun a later one | It used to announce them out of order, which no table does |
 | `placement.splitter` answers each request | The splitter's handler for that had never run |
 # Generations
 

@@ -51,6 +51,23 @@ The cure to try is to ask about all shards once, as a leadership begins. Its tes
 - Disk marks stop most such runs early, so the stages pick disks that still have their last mark.
 - The promise leaves out a read that is open while disks go back, and the search stops at a group that is back before its first election. Both are limits of the protocol, found by reading, and [the design page](../docs/log-dependencies.md) states them.
 
+All six bugs in `bugs/rollback` were found with the first seed, in 22 to 59 s on four threads of a crowded machine, start included. Each has a stored trace. None has a schedule.
+
+## A message that no check delivers
+
+`NodeMessagesTest` takes every kind of message from the interfaces that a node binds. It runs each check's pieces briefly, and then for longer, until a real machine has taken each kind.
+
+| Option | Judgement |
+|---|---|
+| Record what a healthy cluster sends | It depends on timing and on the workload, so a rare message would be missed |
+| Read the report of a whole `check` | Minutes |
+| **All kinds, but for a list of those that follow a loss** | Built. A new kind counts unless someone excuses it. About 100 s on two cores |
+
+It showed five kinds that a healthy node sends and no real machine took: a client's departure, the advice to keep the lead at a table and at a log, the advice about a copy, and the answer to the splitter.
+`coordinator.refines.departure`, `store.advice` and `placement.splitter` now deliver them, and found nothing. The test does not ask whether the check that delivers a message would notice a wrong answer.
+
+**One switch is left.** With a fixed limit, `Admission.adapts()` skips the coordinator's statistics, which would keep its exhaustive searches from ending. The checks named `crowded` and `shedding` run a node's branch.
+
 ## The three questions were not merged
 
 All three ask whether a log still holds a position, but they differ in who must answer, and in order.
