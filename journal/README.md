@@ -5,7 +5,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 
 | | |
 |---|---|
-| The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
+| The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Nondeterminism at run time](nondeterminism-at-run-time.md) · [A second JVM](second-jvm.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
 | Finding bugs fast | [The pieces against the whole](campaign.md) · [The search](search.md) · [What makes it find more](search-odds.md) · [One explanation](one-explanation.md) · [Stalls](stalls.md) · [Proving the planted bugs](catalogue.md) · [Bugs that nobody chose](mutants.md) |
 | Recovery | [Generations](generations.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) · [Stored traces](stored-traces.md) |
@@ -14,11 +14,13 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Dated ids](dated-ids.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) |
+| The front door | [A connection](connection.md) · [Pipelines](pipelining.md) · [Merging across shards again](merged-pipelines.md) · [Answering within 2 s](request-deadlines.md) |
+| The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [The witness's files](witness-files.md) · [Peer names](peer-names.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [What status may call healthy](status.md) · [Followers that lag](laggards.md) · [Budgets in bytes](byte-budgets.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |
 | Speed | [What the latest fixes cost](cost-of-the-fixes.md) · [Rounds, spaced syncs and the latest figures](rounds.md) · [One core](one-core.md) · [Resends](resends.md) · [Beats and stages](beats.md) · [The figures](speed.md), and [earlier ones](speed-earlier.md) · [An hour](hour.md) · [A fair Ignite](ignite.md) |
-| From outside | [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [The audit](audit.md) · [Faults that it lacked](audit-new-faults.md) · [Every audit](audit-runs.md) · [An independent review](review.md) · [Changed tests](changed-tests.md) |
+| From outside | [One queue of tests](test-queue.md) · [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [The audit](audit.md) · [Faults that it lacked](audit-new-faults.md) · [Every audit](audit-runs.md) · [An independent review](review.md) · [Changed tests](changed-tests.md) |
 | Bugs found, missed and planted | [Replication](bugs-replication.md) · [Table](bugs-table.md) · [Participant](bugs-participant.md) · [Coordinator](bugs-coordinator.md) · [Connection](bugs-connection.md) · [Runtime](bugs-runtime.md) |
 
 ## Bugs that aimed attacks found
@@ -54,7 +56,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed |
 | B27 | [`recover` does not list all that it leaves half applied](bug-27-recover-does-not-list.md) | Fixed |
-| B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Partly fixed |
+| B28 | [The JVM's order of a set decided the verdict](bug-28-set-order.md) | Fixed |
 | B29 | [With a large model, a deep search dropped the refinement violations that it met](bug-29-dropped-refinement-violations.md) | Fixed |
 | B30 | [An exhaustive search claimed `patience` and `promptly` without checking them](bug-30-patience-was-ignored.md) | Fixed |
 | B31 | [The launcher ignored `assert`, so JUnit's traces did not replay](bug-31-assert-statements.md) | Fixed |
@@ -141,7 +143,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B180 | [A member that had missed a move made a quorum with old disks](bug-180-a-member-that-missed-a-move.md) | Fixed |
 | B183 | [`recover` never ended while a split was open](bug-183-recover-waits-for-an-unborn-child.md) | Fixed |
 | B184 | [`recover` erased a split's child, and said nothing](bug-184-recover-erases-a-child.md) | Fixed |
-| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Partly fixed |
+| B185 | [go-redis sends a whole pipeline again after one `-TRYAGAIN`](bug-185-a-client-repeats-a-pipeline.md) | Fixed |
 | B186 | [`recover` made lost splits again under other children's ids](bug-186-splits-made-again-with-other-children.md) | Fixed |
 | B187 | [After a split, `recover` neither listed a half-applied transfer nor named its slots](bug-187-a-loss-before-a-split.md) | Fixed |
 | B188 | [An interrupted `recover` does not say that a child has lost all its keys](bug-188-an-interrupted-recovery-omits-a-loss.md) | Fixed |
@@ -150,8 +152,10 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B191 | [Four verbs told the operator something wrong](bug-191-four-faults-of-the-verbs.md) | Fixed |
 | B192 | [A split at a lower slot hid a lost one, and half of all slots never served again](bug-192-a-lower-split-hides-a-lost-one.md) | Fixed |
 | B193 | [A new child met the table of a forgotten one, where no recovery had been needed](bug-193-a-forgotten-table-without-a-recovery.md) | Fixed |
-| B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | No fix is possible |
+| B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | Fixed while the reply can arrive |
 | B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open |
+| B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
+| B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Open |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Open |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |

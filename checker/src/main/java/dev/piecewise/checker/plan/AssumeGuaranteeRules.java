@@ -1,6 +1,7 @@
 package dev.piecewise.checker.plan;
 
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Composition;
 import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
@@ -8,7 +9,6 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
-import dev.piecewise.checker.module.Composition;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
@@ -96,7 +96,7 @@ public final class AssumeGuaranteeRules {
   /** All that a check declares. A lambda is known by its class and by what it captures. */
   private ObjectSnapshot pictureOf(Check check) {
     try {
-      return ObjectSnapshot.of(check);
+      return ObjectSnapshot.of(check.declaration());
     } catch (CannotCopy e) {
       throw refusal(
           "its check %s cannot be compared with the one that a suite lists by that name. %s"

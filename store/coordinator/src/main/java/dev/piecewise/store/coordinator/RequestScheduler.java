@@ -70,7 +70,6 @@ final class RequestScheduler {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
     }
-    open.deadline.startCounting(context);
     start(new RunningRequest(open, commandHandler, attemptIdGenerator.age(context)), context);
   }
 

@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * How long a connection's requests may take. A client that hears nothing for 3 s sends its writes
@@ -18,6 +19,9 @@ import java.util.ArrayDeque;
  * </ul>
  */
 final class CallDeadlines {
+  private static final List<RespReply> FAILURES =
+      List.of(ErrorReplies.REFUSED, ErrorReplies.TRY_AGAIN, ErrorReplies.IN_DOUBT);
+
   /** Calls that arrived together, and have no reply. */
   private static final class Arrival {
     final long millis;
@@ -37,6 +41,9 @@ final class CallDeadlines {
   private long oldestSinceMillis;
   private long failedAtMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
+
+  /** Until then the client has sent only TXN calls and reads, which do no harm if sent again. */
+  private boolean ranAJob;
 
   CallDeadlines(ConnectionSettings settings) {
     this.settings = settings;
@@ -61,7 +68,7 @@ final class CallDeadlines {
     if (--arrivals.getFirst().calls == 0) {
       arrivals.removeFirst();
     }
-    if (reply.equals(ErrorReplies.REFUSED) || reply.equals(ErrorReplies.IN_DOUBT)) {
+    if (reply instanceof RespReply.Problem && FAILURES.contains(reply)) {
       failedAtMillis = nowMillis;
     }
     restart();
@@ -76,6 +83,12 @@ final class CallDeadlines {
     pausedUntilMillis = untilMillis;
   }
 
+  /** The deadline of a request for a {@link ConnectionJob}, whose call is the oldest. */
+  long ofJob() {
+    ranAJob = true;
+    return behind(0);
+  }
+
   /** The deadline of a request for the call that has so many unanswered ones before it. */
   long behind(long earlierCalls) {
     long arrivedMillis = arrivals.getFirst().millis;
@@ -83,7 +96,7 @@ final class CallDeadlines {
       return Store.Request.EXPIRED;
     }
     long inTurnMillis = oldestSinceMillis + (1 + earlierCalls) * settings.callMillis();
-    return arrivedMillis < failedAtMillis
+    return ranAJob && arrivedMillis < failedAtMillis
         ? Math.min(inTurnMillis, arrivedMillis + settings.backlogMillis())
         : inTurnMillis;
   }
