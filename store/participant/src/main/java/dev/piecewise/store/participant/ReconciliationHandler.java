@@ -19,7 +19,7 @@ final class ReconciliationHandler {
   private final SplitSender splitSender;
   private final SplitReceiver splitReceiver;
   private final SplitChildRecovery splitChildRecovery;
-  private final OutcomeSearch outcomeSearch;
+  private final OutcomeSearch outcomeSearch; private final UncertainOutcomes uncertainOutcomes;
 
   ReconciliationHandler(
       int shard,
@@ -34,7 +34,7 @@ final class ReconciliationHandler {
       SplitSender splitSender,
       SplitReceiver splitReceiver,
       SplitChildRecovery splitChildRecovery,
-      OutcomeSearch outcomeSearch) {
+      OutcomeSearch outcomeSearch, UncertainOutcomes uncertainOutcomes) {
     this.shard = shard;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
@@ -47,7 +47,7 @@ final class ReconciliationHandler {
     this.splitSender = splitSender;
     this.splitReceiver = splitReceiver;
     this.splitChildRecovery = splitChildRecovery;
-    this.outcomeSearch = outcomeSearch;
+    this.outcomeSearch = outcomeSearch; this.uncertainOutcomes = uncertainOutcomes;
   }
 
   void take(Reconciliation.Order order, Context context) {
@@ -57,10 +57,8 @@ final class ReconciliationHandler {
       case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
       case Reconciliation.NoteLoss(long name) -> keyspace.noteLoss(name, forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
-      case Reconciliation.ForceDecision(var attemptId, boolean commit) -> {
-        context.mark(commit ? "was forced to commit" : "was forced to abort");
-        preparedTransactions.decide(attemptId, commit, context);
-      }
+      case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
+case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import java.util.Collection;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -49,6 +50,7 @@ final class ShardLeader {
   private final ClockQuorum clocks;
   private final SplitChildRecovery splitChildRecovery;
   private final OutcomeSearch outcomeSearch;
+  private final UncertainOutcomes uncertainOutcomes;
   private final NewAttemptFilter newAttemptFilter = new NewAttemptFilter();
   private final CommitStallDetector commitStallDetector;
   private final LeaderRecovery recovery;
@@ -67,7 +69,7 @@ final class ShardLeader {
       Optional<SlotRange> foundedWith,
       ShardMap map,
       Table.BecameLeader leadership,
-      String fetcher,
+      String fetcher, Collection<Bytes> uncertainIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
     long reign = leadership.reign();
@@ -113,8 +115,8 @@ final class ShardLeader {
             preparedTransactions,
             partialVoteCollector,
             participantSettings);
-    prepareHandler =
-        new PrepareHandler(
+    uncertainOutcomes = new UncertainOutcomes(writePipeline, slotOwnership, rowCache, keyspace, uncertainIds, pageRows);
+prepareHandler = new PrepareHandler(
             writePipeline,
             slotOwnership,
             rowCache,
@@ -126,6 +128,7 @@ final class ShardLeader {
             preparedTransactions,
             voteGarbageCollector,
             partialVoteCollector,
+            uncertainOutcomes,
             participantSettings);
     keyScans =
         new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
@@ -189,7 +192,7 @@ final class ShardLeader {
             splitSender,
             splitReceiver,
             splitChildRecovery,
-            outcomeSearch);
+            outcomeSearch, uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
     patrolPeriod = participantSettings.patience().patrol();
   }
@@ -419,6 +422,7 @@ final class ShardLeader {
     deferredVoteReplies.written(number, context);
     rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
+    uncertainOutcomes.written(number);
     moveHandler.written(number, context);
     moveOn(context);
   }
@@ -564,7 +568,8 @@ final class ShardLeader {
         aging.orElseThrow().expire(expiry, context);
         writePipeline.keepReadsBehind();
       }
-      case RowTask.Recovery attempt -> {
+      case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
+case RowTask.Recovery attempt -> {
         preparedTransactions.recover(attempt, context);
         recovery.onAttemptRecovered();
       }
@@ -649,6 +654,7 @@ final class ShardLeader {
     if (isServing()) {
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
+      uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
     }
     if (rowCache.hasRowsToLoad()) {
       rowCache.askTable(context);

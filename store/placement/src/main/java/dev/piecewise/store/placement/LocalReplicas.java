@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The replicas on a host's node, by group. Each of the first three sets holds the next. */
@@ -97,8 +98,8 @@ final class LocalReplicas {
   }
 
   /**
-   * The row to store along with the chart of another history. A group that is being founded there
-   * has no history of its own yet, and so would elect a replica that merely has its id.
+   * The row to store along with the topology of another history. A group that is being founded
+   * there has no history of its own yet, and so would elect a replica that merely has its id.
    */
   Disk.Put abandonNamesakes(Topology topology) {
     held.stream().filter(id -> isFounding(id, topology)).forEach(namesakes::add);
@@ -110,7 +111,7 @@ final class LocalReplicas {
         instanceof ReplicaGroup.Bootstrapping;
   }
 
-  /** The row to store along with a new chart. */
+  /** The row to store along with a new topology. */
   Disk.Put reserve(Topology topology, int node) {
     List<Integer> wanted = wantedOn(node, topology);
     held.addAll(wanted);
@@ -119,7 +120,7 @@ final class LocalReplicas {
   }
 
   /**
-   * Starts every replica that is held, even one that seems to be surplus, since the chart may be
+   * Starts every replica that is held, even one that seems to be surplus, since the topology may be
    * old. Returns false if one that is wanted must first finish leaving.
    */
   boolean admit(Topology topology, Context context) {
@@ -148,14 +149,17 @@ final class LocalReplicas {
     }
   }
 
-  /** The chart is no older than this start, so the replicas that it lists are not former ones. */
-  void list(Topology topology, Context context) {
+  /**
+   * Tells the replicas of these groups that the topology lists them, so that they count in
+   * elections.
+   */
+  void list(Topology topology, IntPredicate groups, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();
       var listing =
           new ReplicaLifecycle.ListedInTopology(
               replicaGroup.membersEpoch(), topology.remaining(replicaGroup.hosts()));
-      if (!leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
+      if (groups.test(id) && !leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
         context.send(tenant(id, context), listing);
       }
     }

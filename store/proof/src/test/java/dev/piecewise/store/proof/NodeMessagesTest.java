@@ -2,15 +2,13 @@ package dev.piecewise.store.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.checker.HandlerListener;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.coverage.CoverageTargets;
 import dev.piecewise.checker.module.PrimitivePiece;
-import dev.piecewise.checker.step.HandlerEffects;
-import dev.piecewise.checker.step.InFlightMessage;
-import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.contracts.log.Log;
@@ -141,28 +139,22 @@ class NodeMessagesTest {
     }
 
     void lookIn(Check check) {
-      
-      if (partsOf(check)
+if (partsOf(check)
           .anyMatch(
               part ->
                   part.faces().anyMatch(face -> kinds.containsValue(face) && counts(part, face)))) {
-
-        check.observedBy(this::handled).run(Options.standard().traces(traces));
-        
-      }
+check.observedBy(this::handled).run(Options.standard().traces(traces));
+}
     }
 
     private boolean counts(PrimitivePiece part, Interface<?> face) {
       return !part.model() || !servedByRealPieces.contains(face);
     }
 
-    private void handled(
-        PrimitivePiece part, Class<?> machine, StepInput input, HandlerEffects effects) {
+    private void handled(PrimitivePiece part, Class<?> machine, Object message, HandlerListener.Effects effects) {
       // A message that finds no machine is delivered to none.
-      if (machine != Machine.class
-          && input instanceof StepInput.Deliver(InFlightMessage delivered)
-          && counts(part, delivered.to().face())) {
-        kinds.remove(delivered.message().getClass().getName());
+      if (message != null && machine != Machine.class) {
+        kinds.computeIfPresent(message.getClass().getName(), (_, face) -> counts(part, face) ? null : face);
       }
     }
   }
