@@ -42,6 +42,14 @@ Both bugs were in d98a959a, and cost time only. `store.prompt.*` found each with
 which goes on for the whole test and adds a third to the remote messages. After every thread has stood still for 300 ms, the backlog then does not drain within the test's 2.5 s. After a leader's death it drains, with a longest wait of 537 ms against a limit of 500. So the test has instant fetchers.
 The cure to try is to ask about all shards once, as a leadership begins. Its test is to put `RecoveryPointFetcher` in `VirtualCluster`.
 
+Two more showed when other changes moved the checks' samples. Both were in d98a959a too.
+
+- **A read that began after a rollback was served half a transaction** (`store.rollback.after-a-commit`). Shard 0 was back on an old disk. Shard 1 voted on the read and restarted, so its objection no longer counted,
+  and shard 0 went on and voted too. Counting that objection would let an abandoned history stop a live shard. Holding shard 0's vote until shard 1 answers would make a cut link stop reads, and a later leader would not hold it.
+  So the coordinator runs such a read again. That costs one more round for its first reads across a shard that has gone on from disks alone.
+- **`recover` kept a repeated split from ending** (`participant.recovery.after-splits`). Each of its rounds made a leader drop the answers that were on their way, and the split's end waited for one.
+  A leader whose own state forces another round now lets them count.
+
 ## Disks that go back
 
 `store.rollback.*` lets any disks go back, with everything real. Its promise is only that no read shows half of a transaction.

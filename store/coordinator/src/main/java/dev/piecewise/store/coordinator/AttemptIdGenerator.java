@@ -41,7 +41,9 @@ final class AttemptIdGenerator {
     lastNumber = attemptId.number();
   }
 
-  TransactionAge age(Context context) {
+  long lastNumber() { return lastNumber; }
+
+TransactionAge age(Context context) {
     return new TransactionAge(
         context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));
   }

@@ -184,7 +184,10 @@ final class CommitRound implements ShardRound {
     return writes && !declined;
   }
 
-  /** Or the shards would hold its keys until they had the missing vote, which may be never. */
+  /** Whether it shows the state of several shards, and changes nothing. */
+boolean onlyReadsAcrossShards() { return !mayWrite() && votes.size() > 1; }
+
+/** Or the shards would hold its keys until they had the missing vote, which may be never. */
   @Override
   public void drop(RoutingTable routingTable, Context context) {
     if (!announced && !mayWrite()) {

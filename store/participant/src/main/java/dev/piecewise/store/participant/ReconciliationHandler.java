@@ -63,9 +63,11 @@ case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
   }
 
   private void inspect(Reconciliation.Inspect order, Context context) {
-    // A forced log goes on without a rollback check.
-    verifiedRecoveryPoints.invalidateAll();
     boolean owner = slotOwnership.ownsAny();
+// A forced log goes on without a rollback check.
+if (owner && !splitSender.isTransferring()) { verifiedRecoveryPoints.invalidateAll(); } else {
+// Rounds go on until the split has ended, and may come faster than the answer that ends it.
+verifiedRecoveryPoints.forgetAnswers(); }
     if (owner) {
       voteGarbageCollector.restoreSeal(order.forgottenBelow(), context);
       splitSender.checkChild(context);

@@ -361,7 +361,9 @@ prepareHandler = new PrepareHandler(
         }
       }
       case SplitTransfer.SplitChunk splitChunk -> {
-        if ((!splitChunk.last() || verifiedRecoveryPoints.admits(splitChunk, context))
+        // An owner only repeats its acknowledgement.
+boolean inherits = splitChunk.last() && !slotOwnership.ownsAny();
+if ((!inherits || verifiedRecoveryPoints.admits(splitChunk, context))
             && !splitChildRecovery.isUnderWay()
             && splitReceiver.take(splitChunk, context)) {
           context.mark("inherited slots");

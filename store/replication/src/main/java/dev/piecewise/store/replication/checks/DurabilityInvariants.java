@@ -17,11 +17,13 @@ import java.util.function.Predicate;
 public final class DurabilityInvariants {
   private DurabilityInvariants() {}
 
-  static Check addTo(Check check) {
+  static Check addTo(Check check) { return addTo(check, RaftScenario.NAME); }
+
+static Check addTo(Check check, String log) {
     return check
-        .invariant("what counts as synced is on the disk", forEach(DurabilityInvariants::isSynced))
+        .invariant("what counts as synced is on the disk", forEach((view, replica) -> isSynced(view, log, replica)))
         .invariant(
-            "a leader's votes are on the disks", forEach(DurabilityInvariants::hasDurableVotes))
+            "a leader's votes are on the disks", forEach((view, replica) -> hasDurableVotes(view, log, replica)))
         .invariant(
             "a trusted replica forgets only what is saved", forEach(DurabilityInvariants::hasNoGap))
         .invariant(
@@ -29,9 +31,7 @@ public final class DurabilityInvariants {
             forEach(DurabilityInvariants::isRepaired));
   }
 
-  private static boolean isSynced(View view, ReplicaStatus replica) {
-    return isSynced(view, RaftScenario.NAME, replica);
-  }
+  
 
   /** Whether what a replica of some log counts as synced is on its disk. */
   public static boolean isSynced(View view, String log, ReplicaStatus replica) {
@@ -44,7 +44,7 @@ public final class DurabilityInvariants {
   }
 
   /** Judged only until it reigns, since the members that elected it may then change. */
-  private static boolean hasDurableVotes(View view, ReplicaStatus replica) {
+  private static boolean hasDurableVotes(View view, String log, ReplicaStatus replica) {
     if (!replica.elected() || replica.leading()) {
       return true;
     }
@@ -55,7 +55,7 @@ public final class DurabilityInvariants {
             node ->
                 damagedDiskMonitor.wasDamaged(node)
                     || RaftStates.client(view).isGone(node)
-                    || Replication.termIn(view.durableDisk(address(node))) >= replica.term(),
+                    || Replication.termIn(view.durableDisk(Log.REPLICA.at(node, log))) >= replica.term(),
             _ -> true);
   }
 
@@ -69,9 +69,7 @@ public final class DurabilityInvariants {
         || replica.stored() >= view.only(DamagedDiskMonitor.class).owedBy(replica.node());
   }
 
-  private static Ref<?> address(int node) {
-    return Log.REPLICA.at(node, RaftScenario.NAME);
-  }
+  
 
   private static Predicate<View> forEach(BiPredicate<View, ReplicaStatus> holds) {
     return view -> !RaftStates.any(view, replica -> !holds.test(view, replica));

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
 
 /** Real replicas with any client, and the three kinds of check that are made of them. */
 record RaftScenario(
-    List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
+    List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand, String log) {
   static final String NAME = "0";
+
+  RaftScenario(List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) { this(members, spares, settings, demand, NAME); }
 
   static RaftScenario ofThree(Demand demand) {
     return new RaftScenario(List.of(0, 1, 2), List.of(), RaftPieces.TINY, demand);
@@ -32,18 +34,20 @@ record RaftScenario(
   }
 
   RaftScenario withSpares(Integer... nodes) {
-    return new RaftScenario(members, List.of(nodes), settings, demand);
+    return new RaftScenario(members, List.of(nodes), settings, demand, log);
   }
 
   RaftScenario with(ReplicationSettings other) {
-    return new RaftScenario(members, spares, other, demand);
-  }
+    return new RaftScenario(members, spares, other, demand, log); }
+
+/** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
+RaftScenario asDirectory() { return new RaftScenario(members, spares, settings, demand, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY)); }
 
   Check safety(String name, Crash... crashes) {
     Piece system = LogPieces.promising(replicas()).and(clients());
-    return DurabilityInvariants.addTo(
-        RaftInvariants.addTo(named("safety." + name, crashes).of(system)));
-  }
+    return withInvariants(named("safety", name, crashes).of(system)); }
+
+Check withInvariants(Check check) { return DurabilityInvariants.addTo(RaftInvariants.addTo(check), log); }
 
   /** Only what clients are promised, for faults beyond those that the invariants assume. */
   Check promises(String name) {
@@ -51,48 +55,33 @@ record RaftScenario(
         .of(LogPieces.promising(replicas()).and(clients()));
   }
 
-  /** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
-  Check safetyAsDirectory(String name, Crash... crashes) {
-    String log = ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY);
-    Piece system = LogPieces.promising(replicas(log)).and(clients(log));
-    return RaftInvariants.addTo(named("safety.directory." + name, crashes).of(system));
-  }
+  
 
   Check refinement(String name, Crash... crashes) {
-    return named("refines-log." + name, crashes)
+    return named("refines-log", name, crashes)
         .of(replicas())
         .refines(
-            LogPieces.model(
-                NAME, members, spares.stream().filter(node -> !members.contains(node)).toList()))
+            LogPieces.model(log, members, spares.stream().filter(node -> !members.contains(node)).toList()))
         .within(clients());
   }
 
   Check progress(String name, Crash... crashes) {
-    return named("progress." + name, crashes)
+    return named("progress", name, crashes)
         .of(replicas().and(clients()))
         .patience(10_000)
         .finishes("a leader serves, and all have caught up", RaftStates::isSettledOrExcused);
   }
 
-  private static Check named(String name, Crash... crashes) {
-    return Check.named("replication." + name)
+  private Check named(String kind, String name, Crash... crashes) { return Check.named("replication." + kind + (log.equals(NAME) ? "." : ".directory.") + name)
         .faults(Faults.lossy().crashing(crashes))
         .damageOnlyWhen("the last damaged disk is repaired", DamagedDiskMonitor::areDone);
   }
 
   private Piece replicas() {
-    return replicas(NAME);
-  }
-
-  private Piece replicas(String log) {
     return RaftPieces.ownedForAnyClient(RaftPieces.replicas(log, members, spares, settings));
   }
 
   private Piece clients() {
-    return clients(NAME);
-  }
-
-  private Piece clients(String log) {
     List<Integer> nodes = Stream.concat(members.stream(), spares.stream()).distinct().toList();
     return LogPieces.anyClient(log, nodes, demand).watchedBy("repairs", DamagedDiskMonitor::new);
   }
