@@ -50,6 +50,8 @@ Two more showed when other changes moved the checks' samples. Both were in d98a9
 - **`recover` kept a repeated split from ending** (`participant.recovery.after-splits`). Each of its rounds made a leader drop the answers that were on their way, and the split's end waited for one.
   A leader whose own state forces another round now lets them count.
 
+The first also showed a mistake in the checker: it shortened one such trace into a run that `onlyWhile` rules out, which looked like a second bug. Shortening now keeps to the constraints.
+
 ## Disks that go back
 
 `store.rollback.*` lets any disks go back, with everything real. Its promise is only that no read shows half of a transaction.
