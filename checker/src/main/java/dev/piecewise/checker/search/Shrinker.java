@@ -80,7 +80,8 @@ final class Shrinker {
     work += (1L + steps.size()) * (audited ? 20 : 1);
     try {
       World world = checkSession.newWorld(audited, checkSession.isModelTooLarge());
-      if (follow(world, steps, loosely, checkSession.check.constraints()) && best.violation.kind() == Violation.Kind.PROGRESS) {
+      if (follow(world, steps, loosely, checkSession.check.constraints())
+          && best.violation.kind() == Violation.Kind.PROGRESS) {
         judge(world, steps, loosely);
       }
     } catch (Counterexample found) {
@@ -120,10 +121,13 @@ final class Shrinker {
    *
    * @param loosely whether a message that is not there may be replaced by one of its class
    */
-  static void follow(World world, List<Step> steps, boolean loosely) { follow(world, steps, loosely, List.of()); }
+  static void follow(World world, List<Step> steps, boolean loosely) {
+    follow(world, steps, loosely, List.of());
+  }
 
-/** Returns false at a step that no search would take, since it is beyond a constraint. */
-private static boolean follow(World world, List<Step> steps, boolean loosely, List<Condition> constraints) {
+  /** Returns false at a step that no search would take, since it is beyond a constraint. */
+  private static boolean follow(
+      World world, List<Step> steps, boolean loosely, List<Condition> constraints) {
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       StepInput stepInput = world.allows(step.input()) ? step.input() : null;
@@ -135,15 +139,18 @@ private static boolean follow(World world, List<Step> steps, boolean loosely, Li
                 .orElse(null);
       }
       if (stepInput != null) {
-if (world.dyingNode().isEmpty() && world.firstFalse(constraints) != null) { return false; }
+        if (world.dyingNode().isEmpty() && world.firstFalse(constraints) != null) {
+          return false;
+        }
         boolean crashFollows =
             index + 1 < steps.size() && steps.get(index + 1).input() instanceof StepInput.CrashNode;
         world.take(new Step(stepInput, step.choices(), crashFollows ? step.cut() : Step.WHOLE));
       }
     }
     if (world.dyingNode().isPresent()) {
-      world.take(new Step(world.possible().getFirst())); }
-return true;
+      world.take(new Step(world.possible().getFirst()));
+    }
+    return true;
   }
 
   private static boolean isAlike(StepInput one, StepInput other) {

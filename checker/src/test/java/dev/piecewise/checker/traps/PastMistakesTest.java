@@ -155,18 +155,24 @@ class PastMistakesTest extends Trap {
   }
 
   @Test
-void aShortenedTraceStaysWithinTheConstraints() throws IOException {
-  Check check = check(real("a", A.at(0), Map.of(START, says(A.at(0), "go"), "go", says(A.at(0), "gone")))
-          .and(real("b", B.at(1), Map.of(START, says(B.at(1), "ready")))))
-      .onlyWhile("nobody goes early", view -> !heard(view, A.at(0)).contains("go") || heard(view, B.at(1)).contains("ready"))
-      .invariant("not gone", view -> !heard(view, A.at(0)).contains("gone"));
+  void aShortenedTraceStaysWithinTheConstraints() throws IOException {
+    Check check =
+        check(
+                real("a", A.at(0), Map.of(START, says(A.at(0), "go"), "go", says(A.at(0), "gone")))
+                    .and(real("b", B.at(1), Map.of(START, says(B.at(1), "ready")))))
+            .onlyWhile(
+                "nobody goes early",
+                view ->
+                    !heard(view, A.at(0)).contains("go") || heard(view, B.at(1)).contains("ready"))
+            .invariant("not gone", view -> !heard(view, A.at(0)).contains("gone"));
 
-  Result result = assertBreaks(check, INVARIANT);
+    Result result = assertBreaks(check, INVARIANT);
 
-  assertThat(Files.readString(result.trace().orElseThrow())).contains("deliver \"ready\"");
-}
+    assertThat(Files.readString(result.trace().orElseThrow())).contains("deliver \"ready\"");
+  }
 
-@Test void aReplayTellsApartInputsThatPrintAlike() {
+  @Test
+  void aReplayTellsApartInputsThatPrintAlike() {
     Reaction armsBoth =
         (_, context) -> {
           context.setTimer(Election.RETRY, Duration.ZERO);

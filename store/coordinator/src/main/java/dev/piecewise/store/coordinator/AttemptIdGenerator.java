@@ -41,9 +41,11 @@ final class AttemptIdGenerator {
     lastNumber = attemptId.number();
   }
 
-  long lastNumber() { return lastNumber; }
+  long lastNumber() {
+    return lastNumber;
+  }
 
-TransactionAge age(Context context) {
+  TransactionAge age(Context context) {
     return new TransactionAge(
         context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));
   }

@@ -185,9 +185,11 @@ final class CommitRound implements ShardRound {
   }
 
   /** Whether it shows the state of several shards, and changes nothing. */
-boolean onlyReadsAcrossShards() { return !mayWrite() && votes.size() > 1; }
+  boolean onlyReadsAcrossShards() {
+    return !mayWrite() && votes.size() > 1;
+  }
 
-/** Or the shards would hold its keys until they had the missing vote, which may be never. */
+  /** Or the shards would hold its keys until they had the missing vote, which may be never. */
   @Override
   public void drop(RoutingTable routingTable, Context context) {
     if (!announced && !mayWrite()) {

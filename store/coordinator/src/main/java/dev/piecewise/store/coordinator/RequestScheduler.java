@@ -32,7 +32,7 @@ final class RequestScheduler {
   private final RoutingTable routingTable;
   private final AttemptIdGenerator attemptIdGenerator;
   private final AdmissionControl admission;
-private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
+  private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
 
   /** By the number of the round's attempt. */
   private final Map<Long, RunningRequest> running = new LinkedHashMap<>();
@@ -126,7 +126,7 @@ private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
     runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;
-runningRequest.spansRecovery = false;
+    runningRequest.spansRecovery = false;
     running.put(attemptId.number(), runningRequest);
     send(calls, context);
   }
@@ -150,7 +150,8 @@ runningRequest.spansRecovery = false;
     routingTable.heard();
     Optional<Shard.Reply> whole = runningRequest.shardRound.hear(reply, routingTable, context);
     if (reply instanceof Shard.Voted voted) {
-runningRequest.spansRecovery |= recoveryPoints.mayPredate(attemptId, voted.position(), attemptIdGenerator.lastNumber());
+      runningRequest.spansRecovery |=
+          recoveryPoints.mayPredate(attemptId, voted.position(), attemptIdGenerator.lastNumber());
       if (runningRequest.open.isBatch()) {
         routingTable.of(voted.slot()).showedQuorum(context.elapsedMillis());
       }
@@ -221,9 +222,14 @@ runningRequest.spansRecovery |= recoveryPoints.mayPredate(attemptId, voted.posit
       }
     } else if (shardRound instanceof QuorumCheck) {
       context.mark("checked the quorums of a batch");
-      runningRequest.quorumChecked = true; start(runningRequest, context); } else if (runningRequest.spansRecovery && shardRound instanceof CommitRound round && round.onlyReadsAcrossShards()) {
-context.mark("read again after a shard's recovery");
-start(runningRequest, context); } else {
+      runningRequest.quorumChecked = true;
+      start(runningRequest, context);
+    } else if (runningRequest.spansRecovery
+        && shardRound instanceof CommitRound round
+        && round.onlyReadsAcrossShards()) {
+      context.mark("read again after a shard's recovery");
+      start(runningRequest, context);
+    } else {
       runningRequest.ticks = runningRequest.commandHandler.isWary() ? runningRequest.ticks : 0;
       if (runningRequest.open.isSweep()) {
         // Its work grows with the cluster, so it could otherwise never end.

@@ -25,9 +25,9 @@ final class RunningRequest {
   boolean withdrawn;
 
   /** Whether a shard may have gone on from disks alone since the round began. */
-boolean spansRecovery;
+  boolean spansRecovery;
 
-long askedAtMillis;
+  long askedAtMillis;
   int conflicts;
 
   /** Whether its client has had an answer. It may go on all the same, to free its keys soon. */

@@ -2,8 +2,8 @@ package dev.piecewise.store.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
@@ -51,28 +51,29 @@ class CoordinatorTest {
   }
 
   @Test
-void aReadAcrossShardsIsRepeatedIfItMayBeOlderThanARecoveryPoint() {
-  var recovered = new LogDependency(0, 7, 2, 3, 0);
-  var read = new Command.Run(List.of(new Op.Get(ON_FIRST), new Op.Get(ON_SECOND)));
-  rig.ask(read);
-  vote(1, YES);
-  vote(0, YES, recovered);
-  assertThat(rig.answers).isEmpty();
+  void aReadAcrossShardsIsRepeatedIfItMayBeOlderThanARecoveryPoint() {
+    var recovered = new LogDependency(0, 7, 2, 3, 0);
+    var read = new Command.Run(List.of(new Op.Get(ON_FIRST), new Op.Get(ON_SECOND)));
+    rig.ask(read);
+    vote(1, YES);
+    vote(0, YES, recovered);
+    assertThat(rig.answers).isEmpty();
 
-  vote(3, YES);
-  vote(2, YES, recovered.after(1));
-  assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
-}
+    vote(3, YES);
+    vote(2, YES, recovered.after(1));
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
+  }
 
-@Test
-void aWriteIsNotRepeatedForANewRecoveryPoint() {
-  rig.ask(TRANSFER);
-  vote(1, YES);
-  vote(0, YES, new LogDependency(0, 7, 2, 3, 0));
-  assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
-}
+  @Test
+  void aWriteIsNotRepeatedForANewRecoveryPoint() {
+    rig.ask(TRANSFER);
+    vote(1, YES);
+    vote(0, YES, new LogDependency(0, 7, 2, 3, 0));
+    assertThat(rig.answers).singleElement().isInstanceOf(CommandResult.Committed.class);
+  }
 
-@Test void agesFollowTheFastestClockThatAShardHasSeen() {
+  @Test
+  void agesFollowTheFastestClockThatAShardHasSeen() {
     rig.tell(new Shard.ClockHint(3_600_000));
     rig.tell(new Shard.ClockHint(2_000));
     rig.pass(7);
@@ -520,8 +521,12 @@ void aWriteIsNotRepeatedForANewRecoveryPoint() {
   }
 
   /** Answers the prepare that was sent at this index. */
-  private void vote(int index, Vote vote) { vote(index, vote, Rig.POSITION); }
+  private void vote(int index, Vote vote) {
+    vote(index, vote, Rig.POSITION);
+  }
 
-private void vote(int index, Vote vote, LogDependency position) {
+  private void vote(int index, Vote vote, LogDependency position) {
     Shard.Prepare prepare = rig.sent(Shard.Prepare.class).get(index);
-    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote, position)); } }
+    rig.tell(new Shard.Voted(prepare.attempt(), prepare.part().slot(), vote, position));
+  }
+}

@@ -222,7 +222,8 @@ public final class Participant implements Machine<Object> {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
         shardLeader =
-            new ShardLeader(shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
+            new ShardLeader(
+                shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->

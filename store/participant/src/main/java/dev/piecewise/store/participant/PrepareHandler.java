@@ -56,7 +56,8 @@ final class PrepareHandler {
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
     this.largeValueLoader = largeValueLoader;
-    this.uncertainOutcomes = uncertainOutcomes; this.preparedTransactions = preparedTransactions;
+    this.uncertainOutcomes = uncertainOutcomes;
+    this.preparedTransactions = preparedTransactions;
     this.voteGarbageCollector = voteGarbageCollector;
     this.partialVoteCollector = partialVoteCollector;
     patrolsBeforeRefusing = participantSettings.patience().beforeRefusing();

@@ -19,7 +19,8 @@ final class ReconciliationHandler {
   private final SplitSender splitSender;
   private final SplitReceiver splitReceiver;
   private final SplitChildRecovery splitChildRecovery;
-  private final OutcomeSearch outcomeSearch; private final UncertainOutcomes uncertainOutcomes;
+  private final OutcomeSearch outcomeSearch;
+  private final UncertainOutcomes uncertainOutcomes;
 
   ReconciliationHandler(
       int shard,
@@ -34,7 +35,8 @@ final class ReconciliationHandler {
       SplitSender splitSender,
       SplitReceiver splitReceiver,
       SplitChildRecovery splitChildRecovery,
-      OutcomeSearch outcomeSearch, UncertainOutcomes uncertainOutcomes) {
+      OutcomeSearch outcomeSearch,
+      UncertainOutcomes uncertainOutcomes) {
     this.shard = shard;
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
@@ -47,7 +49,8 @@ final class ReconciliationHandler {
     this.splitSender = splitSender;
     this.splitReceiver = splitReceiver;
     this.splitChildRecovery = splitChildRecovery;
-    this.outcomeSearch = outcomeSearch; this.uncertainOutcomes = uncertainOutcomes;
+    this.outcomeSearch = outcomeSearch;
+    this.uncertainOutcomes = uncertainOutcomes;
   }
 
   void take(Reconciliation.Order order, Context context) {
@@ -58,16 +61,19 @@ final class ReconciliationHandler {
       case Reconciliation.NoteLoss(long name) -> keyspace.noteLoss(name, forcedAt);
       case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
-case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
+      case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
     }
   }
 
   private void inspect(Reconciliation.Inspect order, Context context) {
     boolean owner = slotOwnership.ownsAny();
-// A forced log goes on without a rollback check.
-if (owner && !splitSender.isTransferring()) { verifiedRecoveryPoints.invalidateAll(); } else {
-// Rounds go on until the split has ended, and may come faster than the answer that ends it.
-verifiedRecoveryPoints.forgetAnswers(); }
+    // A forced log goes on without a rollback check.
+    if (owner && !splitSender.isTransferring()) {
+      verifiedRecoveryPoints.invalidateAll();
+    } else {
+      // Rounds go on until the split has ended, and may come faster than the answer that ends it.
+      verifiedRecoveryPoints.forgetAnswers();
+    }
     if (owner) {
       voteGarbageCollector.restoreSeal(order.forgottenBelow(), context);
       splitSender.checkChild(context);

@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant;
 
-import java.util.Collection;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -18,6 +17,7 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,7 +69,8 @@ final class ShardLeader {
       Optional<SlotRange> foundedWith,
       ShardMap map,
       Table.BecameLeader leadership,
-      String fetcher, Collection<Bytes> uncertainIds,
+      String fetcher,
+      Collection<Bytes> uncertainIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
     long reign = leadership.reign();
@@ -115,8 +116,11 @@ final class ShardLeader {
             preparedTransactions,
             partialVoteCollector,
             participantSettings);
-    uncertainOutcomes = new UncertainOutcomes(writePipeline, slotOwnership, rowCache, keyspace, uncertainIds, pageRows);
-prepareHandler = new PrepareHandler(
+    uncertainOutcomes =
+        new UncertainOutcomes(
+            writePipeline, slotOwnership, rowCache, keyspace, uncertainIds, pageRows);
+    prepareHandler =
+        new PrepareHandler(
             writePipeline,
             slotOwnership,
             rowCache,
@@ -192,7 +196,8 @@ prepareHandler = new PrepareHandler(
             splitSender,
             splitReceiver,
             splitChildRecovery,
-            outcomeSearch, uncertainOutcomes);
+            outcomeSearch,
+            uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
     patrolPeriod = participantSettings.patience().patrol();
   }
@@ -362,8 +367,8 @@ prepareHandler = new PrepareHandler(
       }
       case SplitTransfer.SplitChunk splitChunk -> {
         // An owner only repeats its acknowledgement.
-boolean inherits = splitChunk.last() && !slotOwnership.ownsAny();
-if ((!inherits || verifiedRecoveryPoints.admits(splitChunk, context))
+        boolean inherits = splitChunk.last() && !slotOwnership.ownsAny();
+        if ((!inherits || verifiedRecoveryPoints.admits(splitChunk, context))
             && !splitChildRecovery.isUnderWay()
             && splitReceiver.take(splitChunk, context)) {
           context.mark("inherited slots");
@@ -571,7 +576,7 @@ if ((!inherits || verifiedRecoveryPoints.admits(splitChunk, context))
         writePipeline.keepReadsBehind();
       }
       case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
-case RowTask.Recovery attempt -> {
+      case RowTask.Recovery attempt -> {
         preparedTransactions.recover(attempt, context);
         recovery.onAttemptRecovered();
       }

@@ -19,7 +19,10 @@ import java.util.TreeSet;
 final class UncertainOutcomes {
   private static final long NO_WRITE = Long.MAX_VALUE;
 
-  private final WritePipeline writePipeline; private final SlotOwnership slotOwnership; private final RowCache rowCache; private final Keyspace keyspace;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final RowCache rowCache;
+  private final Keyspace keyspace;
   private final int pageRows;
 
   /** The replica's own set, which outlives this leadership. */
@@ -33,8 +36,17 @@ final class UncertainOutcomes {
 
   private long awaitedWrite = NO_WRITE;
 
-  UncertainOutcomes(WritePipeline writePipeline, SlotOwnership slotOwnership, RowCache rowCache, Keyspace keyspace, Collection<Bytes> unrecorded, int pageRows) {
-    this.writePipeline = writePipeline; this.slotOwnership = slotOwnership; this.rowCache = rowCache; this.keyspace = keyspace;
+  UncertainOutcomes(
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      RowCache rowCache,
+      Keyspace keyspace,
+      Collection<Bytes> unrecorded,
+      int pageRows) {
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.rowCache = rowCache;
+    this.keyspace = keyspace;
     this.unrecorded = unrecorded;
     this.pageRows = pageRows;
     queued = new TreeSet<>(unrecorded);

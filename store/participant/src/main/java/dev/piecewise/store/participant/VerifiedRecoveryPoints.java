@@ -215,10 +215,15 @@ final class VerifiedRecoveryPoints {
     invalidated = requests;
   }
 
-  void invalidateAll() { origins.clear(); invalidated = requests; }
+  void invalidateAll() {
+    origins.clear();
+    invalidated = requests;
+  }
 
-/** The answers that are on their way still count. */
-void forgetAnswers() { origins.clear(); }
+  /** The answers that are on their way still count. */
+  void forgetAnswers() {
+    origins.clear();
+  }
 
   /** Returns whether some votes have now waited long enough. */
   boolean patrol(Set<AttemptId> undecided) {

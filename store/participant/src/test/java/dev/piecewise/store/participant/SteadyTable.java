@@ -68,10 +68,10 @@ final class SteadyTable implements Machine<Object> {
 
   @Override
   public void start(Context context) {
-// A test may have begun a later leadership already.
-if (reign == 1) {
-lead(context);
-}
+    // A test may have begun a later leadership already.
+    if (reign == 1) {
+      lead(context);
+    }
   }
 
   /** As if another replica had been elected. The writes that are not committed are lost. */

@@ -2,8 +2,8 @@ package dev.piecewise.store.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piecewise.checker.HandlerListener;
 import dev.piecewise.checker.Check;
+import dev.piecewise.checker.HandlerListener;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Suite;
@@ -139,22 +139,24 @@ class NodeMessagesTest {
     }
 
     void lookIn(Check check) {
-if (partsOf(check)
+      if (partsOf(check)
           .anyMatch(
               part ->
                   part.faces().anyMatch(face -> kinds.containsValue(face) && counts(part, face)))) {
-check.observedBy(this::handled).run(Options.standard().traces(traces));
-}
+        check.observedBy(this::handled).run(Options.standard().traces(traces));
+      }
     }
 
     private boolean counts(PrimitivePiece part, Interface<?> face) {
       return !part.model() || !servedByRealPieces.contains(face);
     }
 
-    private void handled(PrimitivePiece part, Class<?> machine, Object message, HandlerListener.Effects effects) {
+    private void handled(
+        PrimitivePiece part, Class<?> machine, Object message, HandlerListener.Effects effects) {
       // A message that finds no machine is delivered to none.
       if (message != null && machine != Machine.class) {
-        kinds.computeIfPresent(message.getClass().getName(), (_, face) -> counts(part, face) ? null : face);
+        kinds.computeIfPresent(
+            message.getClass().getName(), (_, face) -> counts(part, face) ? null : face);
       }
     }
   }

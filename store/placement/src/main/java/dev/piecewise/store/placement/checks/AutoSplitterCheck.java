@@ -70,7 +70,9 @@ final class AutoSplitterCheck {
           Math.abs((at - slots.first()) - (slots.last() + 1 - at)) <= 1, "it is split in half");
       Integer before = shardById.put(ask.id(), split.shard());
       Require.ofSender(before == null || before == split.shard(), "an id names one change");
-      if (context.chooseBoolean()) { context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done())); }
+      if (context.chooseBoolean()) {
+        context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
+      }
     }
 
     /** An id keeps its outcome, so a refusal would be for ever. */

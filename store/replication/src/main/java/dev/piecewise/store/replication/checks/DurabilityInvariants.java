@@ -17,21 +17,24 @@ import java.util.function.Predicate;
 public final class DurabilityInvariants {
   private DurabilityInvariants() {}
 
-  static Check addTo(Check check) { return addTo(check, RaftScenario.NAME); }
+  static Check addTo(Check check) {
+    return addTo(check, RaftScenario.NAME);
+  }
 
-static Check addTo(Check check, String log) {
+  static Check addTo(Check check, String log) {
     return check
-        .invariant("what counts as synced is on the disk", forEach((view, replica) -> isSynced(view, log, replica)))
         .invariant(
-            "a leader's votes are on the disks", forEach((view, replica) -> hasDurableVotes(view, log, replica)))
+            "what counts as synced is on the disk",
+            forEach((view, replica) -> isSynced(view, log, replica)))
+        .invariant(
+            "a leader's votes are on the disks",
+            forEach((view, replica) -> hasDurableVotes(view, log, replica)))
         .invariant(
             "a trusted replica forgets only what is saved", forEach(DurabilityInvariants::hasNoGap))
         .invariant(
             "a trusted replica has made up for its damage",
             forEach(DurabilityInvariants::isRepaired));
   }
-
-  
 
   /** Whether what a replica of some log counts as synced is on its disk. */
   public static boolean isSynced(View view, String log, ReplicaStatus replica) {
@@ -55,7 +58,8 @@ static Check addTo(Check check, String log) {
             node ->
                 damagedDiskMonitor.wasDamaged(node)
                     || RaftStates.client(view).isGone(node)
-                    || Replication.termIn(view.durableDisk(Log.REPLICA.at(node, log))) >= replica.term(),
+                    || Replication.termIn(view.durableDisk(Log.REPLICA.at(node, log)))
+                        >= replica.term(),
             _ -> true);
   }
 
@@ -68,8 +72,6 @@ static Check addTo(Check check, String log) {
     return !replica.trusted()
         || replica.stored() >= view.only(DamagedDiskMonitor.class).owedBy(replica.node());
   }
-
-  
 
   private static Predicate<View> forEach(BiPredicate<View, ReplicaStatus> holds) {
     return view -> !RaftStates.any(view, replica -> !holds.test(view, replica));

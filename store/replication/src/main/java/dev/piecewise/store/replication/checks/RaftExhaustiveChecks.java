@@ -46,8 +46,9 @@ final class RaftExhaustiveChecks {
             .faults(ofFirstLeader(EVERY_DISK))
             .search(Search.exhaustive(CALM.crashes(1))),
         changingLeader(ONE_COMMAND.asDirectory().safety("leader-restarts"))
-.faults(ofFirstLeader(EVERY_DISK)).search(Search.exhaustive(CALM.crashes(1))),
-changingLeader(ONE_COMMAND.safety("leader-dies"))
+            .faults(ofFirstLeader(EVERY_DISK))
+            .search(Search.exhaustive(CALM.crashes(1))),
+        changingLeader(ONE_COMMAND.safety("leader-dies"))
             .faults(ofFirstLeader(FOR_GOOD))
             .search(onceFounded(ONE_CRASH.timers(2))),
         inTwoTerms(ONE_SNAPSHOT.safety("snapshot", EMPTY_DISK))
@@ -68,8 +69,8 @@ changingLeader(ONE_COMMAND.safety("leader-dies"))
         changingLeader(ONE_COMMAND.refinement("any-restart", EVERY_DISK))
             .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
         changingLeader(ONE_COMMAND.asDirectory().refinement("any-restart", EVERY_DISK))
-.search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
-changingLeader(RaftScenario.ofThree(new Demand(0, 0, 0)).progress("founding", OLDER_DISK))
+            .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
+        changingLeader(RaftScenario.ofThree(new Demand(0, 0, 0)).progress("founding", OLDER_DISK))
             .search(Search.exhaustive(ONE_CRASH)),
         changingLeader(ONE_SNAPSHOT.progress("any-crash", Crash.values()))
             .search(onceFounded(ONE_CRASH.timers(1).inFlight(1))),

@@ -23,7 +23,7 @@ final class RaftRandomChecks {
 
   private static final RaftScenario DIRECTORY = THREE.asDirectory();
 
-/** A client that is slow to take commands, so that a new leader has to wait for it. */
+  /** A client that is slow to take commands, so that a new leader has to wait for it. */
   private static final RaftScenario PACED =
       RaftScenario.ofThree(new Demand(12, 12, 8).atPace(1))
           .with(
@@ -97,7 +97,8 @@ final class RaftRandomChecks {
             .search(onceOvertaken(STORMY, 6_000, 80)),
         stormy(DIRECTORY.safety("deep", RESTARTS)).search(Search.deep(STORMY, 4_000, 600)),
         UNBATCHED
-            .asDirectory().safety("overtaken-leader", RESTARTS)
+            .asDirectory()
+            .safety("overtaken-leader", RESTARTS)
             .reachesMark("entries overwritten", "suspect cleared")
             .search(onceOvertaken(STORMY, 6_000, 80)),
         GROWING
@@ -117,20 +118,22 @@ final class RaftRandomChecks {
         stormy(THREE.progress("deep", Crash.values()))
             .reachesMark("snapshot installed", "leader cut off")
             .search(onceFounded(STORMY, 20_000, 300)),
-        DIRECTORY.withInvariants(stormy(DIRECTORY.progress("deep", Crash.values())))
-.reachesMark("snapshot installed", "leader cut off")
-.search(onceFounded(STORMY, 20_000, 300)),
-stormy(BUSY.progress("busy", RESTARTS)).search(onceFounded(STORMY, 300, 800)),
+        DIRECTORY
+            .withInvariants(stormy(DIRECTORY.progress("deep", Crash.values())))
+            .reachesMark("snapshot installed", "leader cut off")
+            .search(onceFounded(STORMY, 20_000, 300)),
+        stormy(BUSY.progress("busy", RESTARTS)).search(onceFounded(STORMY, 300, 800)),
         moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
         stormy(PACED.refinement("deep", RESTARTS))
             .reaches("two reigns at once", RaftStates::hasTwoReigns)
             .reachesMark("snapshot installed", "understudy answered first")
             .search(onceFounded(STORMY, 3_000, 400)),
-        DIRECTORY.withInvariants(stormy(PACED.asDirectory().refinement("deep", RESTARTS)))
-.reaches("two reigns at once", RaftStates::hasTwoReigns)
-.reachesMark("snapshot installed", "understudy answered first")
-.search(onceFounded(STORMY, 3_000, 400)),
-moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
+        DIRECTORY
+            .withInvariants(stormy(PACED.asDirectory().refinement("deep", RESTARTS)))
+            .reaches("two reigns at once", RaftStates::hasTwoReigns)
+            .reachesMark("snapshot installed", "understudy answered first")
+            .search(onceFounded(STORMY, 3_000, 400)),
+        moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
   }
 
   /** The member dies before the change is asked for, so the leader can know better. */

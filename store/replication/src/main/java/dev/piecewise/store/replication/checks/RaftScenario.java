@@ -15,10 +15,17 @@ import java.util.stream.Stream;
 
 /** Real replicas with any client, and the three kinds of check that are made of them. */
 record RaftScenario(
-    List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand, String log) {
+    List<Integer> members,
+    List<Integer> spares,
+    ReplicationSettings settings,
+    Demand demand,
+    String log) {
   static final String NAME = "0";
 
-  RaftScenario(List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) { this(members, spares, settings, demand, NAME); }
+  RaftScenario(
+      List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
+    this(members, spares, settings, demand, NAME);
+  }
 
   static RaftScenario ofThree(Demand demand) {
     return new RaftScenario(List.of(0, 1, 2), List.of(), RaftPieces.TINY, demand);
@@ -38,16 +45,23 @@ record RaftScenario(
   }
 
   RaftScenario with(ReplicationSettings other) {
-    return new RaftScenario(members, spares, other, demand, log); }
+    return new RaftScenario(members, spares, other, demand, log);
+  }
 
-/** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
-RaftScenario asDirectory() { return new RaftScenario(members, spares, settings, demand, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY)); }
+  /** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
+  RaftScenario asDirectory() {
+    return new RaftScenario(
+        members, spares, settings, demand, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY));
+  }
 
   Check safety(String name, Crash... crashes) {
     Piece system = LogPieces.promising(replicas()).and(clients());
-    return withInvariants(named("safety", name, crashes).of(system)); }
+    return withInvariants(named("safety", name, crashes).of(system));
+  }
 
-Check withInvariants(Check check) { return DurabilityInvariants.addTo(RaftInvariants.addTo(check), log); }
+  Check withInvariants(Check check) {
+    return DurabilityInvariants.addTo(RaftInvariants.addTo(check), log);
+  }
 
   /** Only what clients are promised, for faults beyond those that the invariants assume. */
   Check promises(String name) {
@@ -55,13 +69,12 @@ Check withInvariants(Check check) { return DurabilityInvariants.addTo(RaftInvari
         .of(LogPieces.promising(replicas()).and(clients()));
   }
 
-  
-
   Check refinement(String name, Crash... crashes) {
     return named("refines-log", name, crashes)
         .of(replicas())
         .refines(
-            LogPieces.model(log, members, spares.stream().filter(node -> !members.contains(node)).toList()))
+            LogPieces.model(
+                log, members, spares.stream().filter(node -> !members.contains(node)).toList()))
         .within(clients());
   }
 
@@ -72,7 +85,8 @@ Check withInvariants(Check check) { return DurabilityInvariants.addTo(RaftInvari
         .finishes("a leader serves, and all have caught up", RaftStates::isSettledOrExcused);
   }
 
-  private Check named(String kind, String name, Crash... crashes) { return Check.named("replication." + kind + (log.equals(NAME) ? "." : ".directory.") + name)
+  private Check named(String kind, String name, Crash... crashes) {
+    return Check.named("replication." + kind + (log.equals(NAME) ? "." : ".directory.") + name)
         .faults(Faults.lossy().crashing(crashes))
         .damageOnlyWhen("the last damaged disk is repaired", DamagedDiskMonitor::areDone);
   }
