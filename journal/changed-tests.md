@@ -664,7 +664,7 @@ The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to chan
 | Change | Why it is as strict |
 |---|---|
 | Every check of a replica, table or participant runs the machine from a node's blueprint | No bound, workload or goal changed. They now also run log positions and recovery point checks |
-| The checks of one log run it as a shard's, where it had no id | The directory's log, which is what they ran, has seven checks named `replication.*.directory.*` with their twins' bounds: exhaustive and random, for safety, refinement and progress. It also runs in every check of the whole cluster. The other checks of one log no longer run it |
+| The checks of one log run it as a shard's, where it had no id | The directory's log, which is what they ran, has six checks named `replication.*.directory.*` with their twins' bounds: exhaustive and random, for safety, refinement and progress. It also runs in every check of the whole cluster. The other checks of one log no longer run it |
 | `two-conflicting`, `abandoned-attempt`, `split.straddling` and `split.crashing` have an instant fetcher | They had no fetcher. `split.crashing` still runs, but no longer counts among the plan's refinements, since the model then stands for other pieces |
 | `CitedPlacesTest` is the check `store.log-positions` | The same search, monitor and invariants. It also demands a position in a `ChunkAck` |
 | The schedules `suspect-votes` and `suspect-acknowledges` play on the directory's log | That is the log that they played on. A shard's leader has a second defence |

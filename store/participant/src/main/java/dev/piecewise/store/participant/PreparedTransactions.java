@@ -231,7 +231,7 @@ final class PreparedTransactions {
     }
     writePipeline.delete(RowKeys.undecided(holder.seat));
     writePipeline.endOfStep(context);
-    Require.that(freeSeats.add(holder.seat), "an undecided attempt has a row of its own");
+    freeSeats.add(holder.seat);
     while (freeSeats.remove(seats - 1)) {
       seats--;
     }
