@@ -643,9 +643,23 @@ An independent review confirmed that, and found `DossierTest`'s new field and th
 | `SameVerdictsTest` and `SoundPlansTest` use the second JVM for one seed in 25 | They used it for none. With all seeds, `SoundPlansTest` took 77 s and not 11, and `SameVerdictsTest` had not ended after 7 minutes |
 | The script of B28 is gone | `JvmChoicesTest` has its eleven cases, and more |
 | `CheckAndReplayTest` starts its JVMs with `-XX:+EnableDynamicAgentLoading` | So does the launcher. It silences a warning of the JVM |
+
+# An independent review of the changes for stock clients, the 2 s limit and log positions
+
+It was done by reading. The changes under those three headings are as strict as they say, but for these.
+
+| Change | What is weaker |
+|---|---|
+| `WideReadsTest` became part of `DeadlinesTest` | The old test demanded that a write which was sent behind the crowd commits. The new one sends its write only after the whole crowd has been answered. Its narrow reads have 2 keys, where 31 tested the boundary |
+| `LostCoordinatorTest` resends in its first round | A healthy, cold cluster may now refuse a write or leave it in doubt, which it could not before. That follows from the shorter limit, but it is a looser demand. A round 0 that was in doubt may also land after a later round |
+| The checks of one log run a shard's | The directory's log keeps two deep searches for safety. It has lost its exhaustive searches, refinement and progress, which now cover a shard's log |
+| `participant.split.crashing` has an instant fetcher | The plan no longer counts that refinement |
+| `old-disk-counts-at-once` has a second hunk | It now plants two changes, so it shows less about the first alone |
+| `placement.splitter` answers each request | It answers every one at once, so no run is left in which a request goes unanswered, as all did before |
+
 # Answering within 2 s: B194, B198, K5
 
-The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change. Nobody else has checked these.
+The limits of 4 and 5 s became 1.5 and 2 s, so tests that spell them had to change.
 
 | Change | Why it is as strict |
 |---|---|
@@ -750,3 +764,21 @@ An independent reader went through the changes to existing tests, checks, models
 | The participant's exhaustive races of a claim use a dated id | An undated id with `UNTIL` meets `Expire` only in random runs | Open. `coordinator.refines.undated-id` has it against the shard's model |
 | The script of B16 is replaced by `aLateNodeDoesNotBringBackTheTopologyThatWasGivenUp` | The test goes through `recover`. No test has the script's scene with a witness that went back too, where no new generation begins | Open. `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` is nearest |
 | `aRecoveryIsRememberedAfterAnyNumberOfRestarts` asserts a kept timeline | It no longer shows that the timeline decides anything | Accepted: generations decide |
+# An independent review of the changes for stored traces and B28
+
+The reviewer wrote none of them, and read the differences without running them.
+
+| Change | Verdict |
+|---|---|
+| `staysFixed` and `OldBugsTest` | As strict together. `OldBugsTest` alone is looser, since `--update` may follow a trace past steps that have changed. But `staysFixed` covers the same folders, and demands the same promise from the stored steps |
+| `assertRefused` in `OtherJvmTest`, and `SuiteOrderTest` | Stricter in `OtherJvmTest`, which now demands the kind of violation and a replay. As strict in `SuiteOrderTest` |
+| Three expected messages name less: "a Set.of" for the field's name, and no "that the check was given" or "for a step" | The same code is refused, but a user is told a little less about which set it was |
+| `norMayAMonitorDraw` | Weaker in one respect: `inconclusive` is not a violation. It is an exact verdict that fails a test or a plan all the same, and the draw is named |
+| `Finds`, `SortsByText` and reflection | The code that is now allowed does the same in every JVM. Each has a counterpart that does not, and is still refused |
+| `SameVerdictsTest` and `SoundPlansTest` | As strict. `runUnconfirmed` still replays each violation in its own JVM, as `run` did. The generated systems are no longer scanned for nondeterminism, which neither test was about |
+# After a review of the tests of deadlines
+
+| Change | Why it is as strict |
+|---|---|
+| `DeadlinesTest.aCrowd…` sends its unrelated write behind the crowd again, and its narrow reads have 31 keys again | That write can no longer wait for its turn. It must be answered within 2 s, and its resend must commit by 3.5 s, where the old test allowed 7 s |
+| `PauseMonitor` starts over at a crash, and `connection.pause` has one | It held a dead process's pause against the next one, which `CounterpartsTest` showed. It still catches `pause-spares-waiting-calls` |
