@@ -33,8 +33,10 @@ class VerbsTest {
               "directory_leader",
               "directory_replicas",
               "directory_state",
+              "witness",
               "in_doubt",
-              "orphaned");
+              "orphaned",
+              "permanent_ids");
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()
