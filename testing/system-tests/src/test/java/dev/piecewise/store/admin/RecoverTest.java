@@ -206,7 +206,10 @@ class RecoverTest {
 
         assertThat(recover(cluster, "--lost", "0,1,2").out())
             .containsPattern("UNCERTAIN.* id \\{a}t, keys \\[a] on shard 1");
-        assertThat(insist(client, "TXN.STATUS", "{a}t")).isEqualTo(new Reply.Failure("UNCERTAIN recover gave up some or all of this transaction; check its keys"));
+        assertThat(insist(client, "TXN.STATUS", "{a}t"))
+            .isEqualTo(
+                new Reply.Failure(
+                    "UNCERTAIN recover gave up some or all of this transaction; check its keys"));
         assertThat(insist(client, "SET", "a", "2")).isEqualTo(new Reply.Status("OK"));
       }
     }
