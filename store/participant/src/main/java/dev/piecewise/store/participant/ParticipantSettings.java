@@ -68,7 +68,7 @@ public record ParticipantSettings(
    * The pace of the copy that a split begins with.
    *
    * @param pageRows the most rows that are read at once
-   * @param parcelBytes about the most that a chunk takes of rows, and of changes
+   * @param chunkBytes about the most that a chunk takes of rows, and of changes
    * @param backlogBytes how far changes may run ahead of the copy before writes are turned away
    * @param chases how often it may go after the last changes before writes are turned away
    * @param pause between a page's receipt and the reading of the next
