@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
@@ -60,6 +61,10 @@ public final class PlacementDirectory implements Machine<Object> {
   /** While it leads: why its last record is not in the witness. No change begins meanwhile. */
   public Optional<String> witnessProblem() {
     return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
+  }
+
+  public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
+    return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
@@ -69,7 +70,9 @@ final class AutoSplitterCheck {
           Math.abs((at - slots.first()) - (slots.last() + 1 - at)) <= 1, "it is split in half");
       Integer before = shardById.put(ask.id(), split.shard());
       Require.ofSender(before == null || before == split.shard(), "an id names one change");
-      context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
+      if (context.chooseBoolean()) {
+        context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
+      }
     }
 
     /** An id keeps its outcome, so a refusal would be for ever. */
@@ -91,10 +94,9 @@ final class AutoSplitterCheck {
         .of(
             Piece.real("splitter")
                 .bind(
-                    _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1)),
-                    Placement.WATCHER,
-                    Resharding.DIRECTOR,
-                    Placement.CLIENT)
+                    new Blueprint(
+                        AutoSplitter.INTERFACES,
+                        _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1))))
                 .start(Placement.WATCHER.at(NODE)))
         .within(node)
         .faults(Faults.lossy())

@@ -45,6 +45,9 @@ final class RaftExhaustiveChecks {
         changingLeader(ONE_COMMAND.safety("leader-restarts"))
             .faults(ofFirstLeader(EVERY_DISK))
             .search(Search.exhaustive(CALM.crashes(1))),
+        changingLeader(ONE_COMMAND.asDirectory().safety("leader-restarts"))
+            .faults(ofFirstLeader(EVERY_DISK))
+            .search(Search.exhaustive(CALM.crashes(1))),
         changingLeader(ONE_COMMAND.safety("leader-dies"))
             .faults(ofFirstLeader(FOR_GOOD))
             .search(onceFounded(ONE_CRASH.timers(2))),
@@ -64,6 +67,8 @@ final class RaftExhaustiveChecks {
             .reachesMark("understudy answered first")
             .search(onceFounded(CALM.timers(1))),
         changingLeader(ONE_COMMAND.refinement("any-restart", EVERY_DISK))
+            .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
+        changingLeader(ONE_COMMAND.asDirectory().refinement("any-restart", EVERY_DISK))
             .search(onceFounded(CALM.crashes(1).timers(2).inFlight(1))),
         changingLeader(RaftScenario.ofThree(new Demand(0, 0, 0)).progress("founding", OLDER_DISK))
             .search(Search.exhaustive(ONE_CRASH)),
