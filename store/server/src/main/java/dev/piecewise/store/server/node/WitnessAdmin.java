@@ -98,7 +98,9 @@ public final class WitnessAdmin {
     return null;
   }
 
-  /** Naming the present witness again changes nothing, so it must be one that the cluster can use. */
+  /**
+   * Naming the present witness again changes nothing, so it must be one that the cluster can use.
+   */
   private Void check(WitnessFolder folder) throws IOException {
     if (folder.latestName().generation() != generation.state().current().id()) {
       throw new IOException(folder.path() + " is of another generation");
