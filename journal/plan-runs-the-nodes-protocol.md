@@ -42,6 +42,16 @@ Both bugs were in d98a959a, and cost time only. `store.prompt.*` found each with
 which goes on for the whole test and adds a third to the remote messages. After every thread has stood still for 300 ms, the backlog then does not drain within the test's 2.5 s. After a leader's death it drains, with a longest wait of 537 ms against a limit of 500. So the test has instant fetchers.
 The cure to try is to ask about all shards once, as a leadership begins. Its test is to put `RecoveryPointFetcher` in `VirtualCluster`.
 
+Two more showed when other changes moved the checks' samples. Both were in d98a959a too.
+
+- **A read that began after a rollback was served half a transaction** (`store.rollback.after-a-commit`). Shard 0 was back on an old disk. Shard 1 voted on the read and restarted, so its objection no longer counted,
+  and shard 0 went on and voted too. Counting that objection would let an abandoned history stop a live shard. Holding shard 0's vote until shard 1 answers would make a cut link stop reads, and a later leader would not hold it.
+  So the coordinator runs such a read again. That costs one more round for its first reads across a shard that has gone on from disks alone.
+- **`recover` kept a repeated split from ending** (`participant.recovery.after-splits`). Each of its rounds made a leader drop the answers that were on their way, and the split's end waited for one.
+  A leader whose own state forces another round now lets them count.
+
+The first also showed a mistake in the checker: it shortened one such trace into a run that `onlyWhile` rules out, which looked like a second bug. Shortening now keeps to the constraints.
+
 ## Disks that go back
 
 `store.rollback.*` lets any disks go back, with everything real. Its promise is only that no read shows half of a transaction.
@@ -50,6 +60,23 @@ The cure to try is to ask about all shards once, as a leadership begins. Its tes
   All three at once was never reached in 63,804 runs.
 - Disk marks stop most such runs early, so the stages pick disks that still have their last mark.
 - The promise leaves out a read that is open while disks go back, and the search stops at a group that is back before its first election. Both are limits of the protocol, found by reading, and [the design page](../docs/log-dependencies.md) states them.
+
+All six bugs in `bugs/rollback` were found with the first seed, in 22 to 59 s on four threads of a crowded machine, start included. Each has a stored trace. None has a schedule.
+
+## A message that no check delivers
+
+`NodeMessagesTest` takes every kind of message from the interfaces that a node binds. It runs each check's pieces briefly, and then for longer, until a real machine has taken each kind.
+
+| Option | Judgement |
+|---|---|
+| Record what a healthy cluster sends | It depends on timing and on the workload, so a rare message would be missed |
+| Read the report of a whole `check` | Minutes |
+| **All kinds, but for a list of those that follow a loss** | Built. A new kind counts unless someone excuses it. About 100 s on two cores |
+
+It showed five kinds that a healthy node sends and no real machine took: a client's departure, the advice to keep the lead at a table and at a log, the advice about a copy, and the answer to the splitter.
+`coordinator.refines.departure`, `store.advice` and `placement.splitter` now deliver them, and found nothing. The test does not ask whether the check that delivers a message would notice a wrong answer.
+
+**One switch is left.** With a fixed limit, `Admission.adapts()` skips the coordinator's statistics, which would keep its exhaustive searches from ending. The checks named `crowded` and `shedding` run a node's branch.
 
 ## The three questions were not merged
 

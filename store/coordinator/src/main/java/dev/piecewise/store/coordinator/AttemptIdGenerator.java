@@ -41,6 +41,10 @@ final class AttemptIdGenerator {
     lastNumber = attemptId.number();
   }
 
+  long lastNumber() {
+    return lastNumber;
+  }
+
   TransactionAge age(Context context) {
     return new TransactionAge(
         context.clockMillis() + lagMillis, (lastNumber << Integer.SIZE) | address(context));

@@ -19,7 +19,10 @@ import java.util.TreeSet;
 final class UncertainOutcomes {
   private static final long NO_WRITE = Long.MAX_VALUE;
 
-  private final LeaderState leaderState;
+  private final WritePipeline writePipeline;
+  private final SlotOwnership slotOwnership;
+  private final RowCache rowCache;
+  private final Keyspace keyspace;
   private final int pageRows;
 
   /** The replica's own set, which outlives this leadership. */
@@ -33,8 +36,17 @@ final class UncertainOutcomes {
 
   private long awaitedWrite = NO_WRITE;
 
-  UncertainOutcomes(LeaderState leaderState, Collection<Bytes> unrecorded, int pageRows) {
-    this.leaderState = leaderState;
+  UncertainOutcomes(
+      WritePipeline writePipeline,
+      SlotOwnership slotOwnership,
+      RowCache rowCache,
+      Keyspace keyspace,
+      Collection<Bytes> unrecorded,
+      int pageRows) {
+    this.writePipeline = writePipeline;
+    this.slotOwnership = slotOwnership;
+    this.rowCache = rowCache;
+    this.keyspace = keyspace;
     this.unrecorded = unrecorded;
     this.pageRows = pageRows;
     queued = new TreeSet<>(unrecorded);
@@ -63,16 +75,16 @@ final class UncertainOutcomes {
 
   /** An id that a split has taken away is left to the operator's next order. */
   void mark(RowTask.Marking marking, Context context) {
-    page.removeIf(id -> !leaderState.slotOwnership.owns(Slots.of(id)));
-    page.forEach(leaderState.keyspace::markUncertain);
-    leaderState.rowCache.leave(marking);
+    page.removeIf(id -> !slotOwnership.owns(Slots.of(id)));
+    page.forEach(keyspace::markUncertain);
+    rowCache.leave(marking);
     if (page.isEmpty()) {
       page = null;
       return;
     }
     context.mark("marked an id as uncertain");
-    awaitedWrite = leaderState.writePipeline.nextWrite();
-    leaderState.writePipeline.flush(context);
+    awaitedWrite = writePipeline.nextWrite();
+    writePipeline.flush(context);
   }
 
   void written(long number) {
