@@ -54,6 +54,9 @@ An independent review then found four more by reading:
 - **A former witness is not told of its successor** after a second change or a `recover`. A write across generations is what a recovered copy must never make to the live witness, so the guide now says to erase it.
 - **The latest disks do not always cure.** If the directory has logged a start on old disks, the latest ones lack that start, and need `recover` too. A node cannot know that the start confirmed nothing. `status` now says so.
 
+A fault test then found that **a replaced process which outlives its replacement was never recorded again**. It caught up and was healthy, but its next start was judged old, so one more lost disk needed `recover`.
+This had been foreseen and wrongly put aside, for fear that two live processes would take the record from each other. Now the leader shows it the other's mark once that has been silent for two ticks. It compares again, and takes the record back.
+
 Eleven planted bugs have stored traces. These are the runs that `placement.old-disks` needed, with seed 1:
 
 | Bug | Runs | Bug | Runs |

@@ -7,8 +7,14 @@ import java.util.TreeMap;
 
 /** The latest mark that the directory's leader knows of each node. It runs ahead of the log. */
 final class ReportedMarks {
+  /** The first tick may come at once, so this is between one and two of them. */
+  private static final int TICKS_OF_SILENCE = 2;
+
   private final TopologyStore topologyStore;
   private final TreeMap<Integer, DiskMark> latest = new TreeMap<>();
+
+  /** By node, the ticks since its latest mark was heard. Absent for none. */
+  private final TreeMap<Integer, Integer> silence = new TreeMap<>();
 
   /** Whether some node waits for its start to be logged, and no write has it yet. */
   private boolean hasNewStart;
@@ -27,6 +33,25 @@ final class ReportedMarks {
     } else if (mark.start() == known.start() && mark.count() > known.count()) {
       latest.put(mark.node(), mark);
     }
+    if (latest.get(mark.node()).start() == mark.start()) {
+      silence.remove(mark.node());
+    }
+  }
+
+  void tick() {
+    for (int node : latest.keySet()) {
+      silence.merge(node, 1, (ticks, _) -> Math.min(ticks + 1, TICKS_OF_SILENCE));
+    }
+  }
+
+  /**
+   * Whether the mark's process was replaced by one that has fallen silent. It must then compare its
+   * disk anew and take the record back, or it would seem old at its next start, however long it has
+   * been caught up.
+   */
+  boolean hasOutlivedItsReplacement(DiskMark mark) {
+    return latest.get(mark.node()).start() != mark.start()
+        && silence.getOrDefault(mark.node(), 0) == TICKS_OF_SILENCE;
   }
 
   /**

@@ -108,9 +108,11 @@ final class RestartCheck {
   /** The node {@code isCaughtUp} if it has the topology that came with the mark. */
   void hearDirectory(Optional<DiskMark> logged, boolean isCaughtUp, Context context) {
     hasRecentTopology |= isCaughtUp;
-    if (isLogged) {
+    if (isLogged && marks.covers(logged.stream().toList())) {
       return;
     }
+    // If it was logged, another process with this node's id has taken the record since.
+    isLogged = false;
     marks.compare(logged.stream().toList(), context);
     hasComparedWithDirectory = true;
     if (logged.isPresent() && logged.get().start() == context.incarnation()) {

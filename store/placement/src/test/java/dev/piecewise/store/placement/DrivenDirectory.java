@@ -53,6 +53,9 @@ final class DrivenDirectory {
   final List<DiskMark> startsInWitness = new ArrayList<>();
   long highestEpochTold;
 
+  /** The marks that it has shown to starts which are not theirs. */
+  final List<DiskMark> shownToOthers = new ArrayList<>();
+
   /** To its table. */
   int writes;
 
@@ -143,6 +146,9 @@ final class DrivenDirectory {
         }
         case Witness.Write write when !hungWitnesses.contains(write.location()) ->
             directoryLeader.hear(witness(write.location(), write.record()), context);
+        case Table.ConfirmLeadership question -> directoryLeader.confirmed(question.number(), context);
+        case DirectoryProtocol.MarkOnRecord(long start, var mark, _) ->
+            mark.filter(it -> it.start() != start).ifPresent(shownToOthers::add);
         case DirectoryProtocol.TopologyUpdate news ->
             highestEpochTold = Math.max(highestEpochTold, news.changes().epoch());
         case Table.ChangeMembers change -> directoryLeader.moved(change.epoch(), context);

@@ -167,6 +167,23 @@ class RestartCheckTest {
   }
 
   @Test
+  void aProcessThatOutlivesItsReplacementTakesTheRecordBackAndIsCurrentAtItsNextStart() {
+    var replacement = new DiskMark(DrivenNode.ID, 50, 77, 9, 77);
+    hearDirectory(Optional.of(replacement));
+    assertThat(notices()).endsWith(new ReplicaLifecycle.DiskRolledBack());
+    assertThat(node.reported().orElseThrow().serial()).isGreaterThan(replacement.serial());
+    node.receive(new ReplicaLifecycle.RollbackStored(0));
+    hearDirectory(node.reported());
+    node.pass(1);
+    Optional<DiskMark> logged = node.reported();
+
+    node.restart();
+    hearDirectory(logged);
+    hearDirectory(node.reported());
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+  }
+
+  @Test
   void aWitnessThatLagsByManyStartsFindsNothingWrong() {
     Optional<DiskMark> logged = Optional.of(recorded);
     for (int restart = 0; restart < 40; restart++) {

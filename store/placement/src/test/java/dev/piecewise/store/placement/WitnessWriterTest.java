@@ -78,6 +78,18 @@ class WitnessWriterTest {
   }
 
   @Test
+  void aProcessIsShownTheMarkOfItsReplacementOnlyOnceThatIsSilent() {
+    var replacement = new DiskMark(4, 2, 77, 0);
+    directory.startsInWitness.add(replacement);
+    directory.pass(5);
+    assertThat(directory.shownToOthers).isEmpty();
+
+    directory.startsInWitness.clear();
+    directory.pass(2);
+    assertThat(directory.shownToOthers).containsOnly(replacement);
+  }
+
+  @Test
   void theMarksOfAnyNumberOfNodesTakeOneRecordAndTwoWritesASecond() {
     var large = new DrivenDirectory(768, List.of(HOSTS), Optional.empty());
     large.pass(1);
