@@ -7,7 +7,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 |---|---|
 | The checker | [What a step is](one-step-semantics.md) · [Copying machines](copying-machines.md) · [Storing states](state-storage.md) · [Checking the checker](checking-the-checker.md) · [Nondeterminism at run time](nondeterminism-at-run-time.md) · [A second JVM](second-jvm.md) · [Code that we did not write](re-execution.md) · [Live clusters](conformance.md) · [Drawing a trace](pages.md) |
 | Finding bugs fast | [The pieces against the whole](campaign.md) · [The search](search.md) · [What makes it find more](search-odds.md) · [One explanation](one-explanation.md) · [Stalls](stalls.md) · [Proving the planted bugs](catalogue.md) · [Bugs that nobody chose](mutants.md) |
-| Recovery | [Generations](generations.md) |
+| Recovery | [Generations](generations.md) · [An attack on the witness and the generations](attack-on-the-witness.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) · [Stored traces](stored-traces.md) |
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) · [The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) · [Names and modules](names-and-modules.md) |
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
@@ -162,6 +162,9 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
+| B206 | [A second founding passes while the witness's share is not mounted](attack-on-the-witness.md#what-is-still-open) | Open |
+| B207 | [A folder of an earlier founding serves by its own witness](attack-on-the-witness.md#what-is-still-open) | Open |
+| B208 | [A former witness confirms old disks](attack-on-the-witness.md#what-is-still-open) | Open |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Fixed |
