@@ -1,7 +1,7 @@
 # An attack on the witness and the generations
 
 An independent review read the code of [disk marks](disk-marks.md), [the witness](witness-files.md) and [generations](generations.md), and then played an operator's accidents on real processes.
-It found six faults that were then fixed, and three that are open. It found none in plain snapshots, in a witness that hangs, or in an interrupted `recover`.
+It found five serious faults that were then fixed, and three that are open. It found none in plain snapshots, in a witness that hangs, or in an interrupted `recover`.
 
 **Method.** Clusters had 1 to 6 nodes, and up to five ran at once on four cores. Each scene ran once, at 0376dfc9 unless another commit is named, so a rare race would have been missed.
 Under load, every transfer wrote a receipt beside each of its two accounts, so a lost, half or double transfer shows exactly. A scene passed if balances matched receipts, all that was sent after `recover` was whole,
@@ -12,16 +12,16 @@ A preloaded library made the witness hang, and stopped `recover` just before a c
 
 | The scene | At 0376dfc9 | After the fix |
 |---|---|---|
-| A trial restore ends with `recover --lost 3 --witness`, and keeps dialling the live node 3. That node gets a new disk, and is cut off from its peers for 9 s | It took the copy's generation and exited as removed. At its next start it superseded **the whole live cluster**. Without the cut, 0 of 5 tries were hit | Passes at GEN |
-| B189, but the witness was changed after the backup | `recover` used the former witness. A given-up node that reached the present one confirmed a write, **which was lost** | Passes at GEN |
-| A copy with two of three nodes at new addresses is recovered while the original is down | It took the witness, and the original refused everything | Passes at GEN |
-| A disk is replaced while the directory is down, and snapshotted once it is refilled. It goes back with one other, over 12 s later | An erased disk covered every mark. **A confirmed write was lost** | Passes at a6989219 |
-| Local folders go back to before the upgrade, and the witness has been erased | `up` claimed a blank witness, and **served the old value** | Passes at a6989219 |
-| The same after `witness FOLDER`, with only the former witness erased | The same | Passes at a6989219 |
+| A trial restore ends with `recover --lost 3 --witness`, and keeps dialling the live node 3. That node gets a new disk, and is cut off from its peers for 9 s | It took the copy's generation and exited as removed. At its next start it superseded **the whole live cluster**. Without the cut, 0 of 5 tries were hit | Passes at 21e297bb |
+| B189, but the witness was changed after the backup | `recover` used the former witness. A given-up node that reached the present one confirmed a write, **which was lost** | Passes at 21e297bb |
+| A copy with two of three nodes at new addresses is recovered while the original is down | It took the witness, and the original refused everything | Passes at 21e297bb |
+| A disk is replaced while the directory is down, and snapshotted once it is refilled. It goes back with one other, over 12 s later | An erased disk covered every mark. **A confirmed write was lost** | Passes at 21e297bb |
+| Local folders go back to before the upgrade, and the witness has been erased | `up` claimed a blank witness, and **served the old value** | Passes at 21e297bb |
+| The same after `witness FOLDER`, with only the former witness erased | The same | Passes at 21e297bb |
 
 ## What is still open
 
-The first three have scripts in `testing/known-issues`. No cure was tried for them.
+These three have scripts in `testing/known-issues`. They show at 21e297bb too, and no cure has been tried.
 
 | | The scene | The cause |
 |---|---|---|
@@ -32,7 +32,7 @@ The first three have scripts in `testing/known-issues`. No cure was tried for th
 Lesser results, which lose nothing:
 
 - After a start on old disks while the directory served, the latest disks count as old too. `recover` then gave the right value, and `status` now says so. If all nodes had gone back, the latest disks served by themselves.
-- If the share alone goes back to before a `recover`, `witness` with the same folder exits with 0, but the witness stays out of reach. That was not run again.
+- If the share alone goes back to before a `recover`, `witness` with the same folder exited with 0, but the witness stayed out of reach. At 21e297bb it exits with 2.
 
 Two scenes went wrong just as the guide warns. A copy at the same addresses in another network, recovered while its original was down, stopped the original.
 And `resume` on disks that had gone back, past three silent nodes, served the old value and lost a write.
@@ -52,6 +52,11 @@ And `resume` on disks that had gone back, past three silent nodes, served the ol
 | `recover` is killed between two `ENTER`s, and the lost nodes wake | They set their stores aside, so a second run still had to give up 65 confirmed transfers. It accounted for them |
 | With no witness, a shard leaves three nodes as they die. Only those return, on honest disks, and get `resume` | They served nothing |
 | One shard goes back by 45 s, and `recover` is killed as it prints a guess | The guessed id answered `-UNCERTAIN`. Two more runs, one of them at 2a71d3d5, guessed no id, so they **could not tell**. 359 half transfers were too old to be listed, and lay in the slots of an `UNKNOWN` line |
+
+The first of these scenes with two of three nodes, and the one in which the lost nodes wake, passed again at 21e297bb. Two runs there broke on a `status --json` that was no JSON, and were repeated.
+The likely cause is a JVM warning on standard output, seen once when several pid namespaces shared `/tmp`.
+
+By reading, a guessed id is still not marked if `recover` dies between the guess and its next poll. No run showed that.
 
 ## The bugs' own scripts
 
