@@ -68,7 +68,7 @@ final class ReshardingChecks {
 
   static List<Check> checks() {
     return List.of(
-        promises("store.resharding", PlacementScenario.CALM).search(Search.deep(STORM, 12, 20_000)),
+        promises("store.resharding", PlacementScenario.CALM).search(Search.deep(STORM, 40, 20_000)),
         withInvariants(promises("whole.resharding", PlacementScenario.RESTLESS))
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))

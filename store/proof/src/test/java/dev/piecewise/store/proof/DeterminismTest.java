@@ -103,7 +103,8 @@ class DeterminismTest {
     noFields()
         .that()
         .areDeclaredInClassesThat()
-        .doNotHaveSimpleName("Readdressed")
+        .doNotHaveFullyQualifiedName(
+            "dev.piecewise.store.replication.checks.ReplicaProcess$Readdressed")
         .should()
         .haveRawType(handlerOnly)
         .check(MACHINE_CODE);

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.audit.faults.Event;
 import dev.piecewise.audit.faults.Fault;
 import dev.piecewise.audit.faults.Firewall;
+import dev.piecewise.audit.history.Exchange;
+import dev.piecewise.audit.history.HistoryFile;
+import dev.piecewise.audit.history.Stopwatch;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.Exit;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -60,7 +67,40 @@ class PromisesTest {
             + (IN_CI || Firewall.isAvailable()
                 ? ",cut-off,cut-incoming,cut-outgoing,cut-one-link"
                 : "");
+    Stopwatch clock = Stopwatch.start();
     audit("--nodes=3", "--faults=" + faults);
+    assertNothingExpiredEarly(clock);
+  }
+
+  /** The audit cannot demand this of any cluster, but these nodes share their clients' clock. */
+  private void assertNothingExpiredEarly(Stopwatch clock) throws IOException {
+    long steppedMillis =
+        System.currentTimeMillis() - clock.originUnixMillis() - clock.nanos() / 1_000_000;
+    // Exchanges are timed by the monotonic clock, and four readings are cut to a millisecond.
+    long slackMillis = Math.max(0, steppedMillis) + 4;
+    Map<?, ?> run = Json.read(Files.readString(dir.resolve("run.json")), Map.class);
+    long beganMillis = ((Number) run.get("began_unix_millis")).longValue();
+    var expired = new ArrayList<Exchange>();
+    for (Path round : HistoryFile.allIn(dir.resolve("history"))) {
+      HistoryFile.read(round).stream().filter(it -> it.says("EXPIRED")).forEach(expired::add);
+    }
+    System.out.println(expired.size() + " requests had expired");
+
+    assertThat(expired)
+        .as("requests that were answered EXPIRED before their deadlines")
+        .noneMatch(
+            it -> beganMillis + it.answeredNanos() / 1_000_000 + slackMillis < deadlineOf(it));
+  }
+
+  /** The earlier of the id's deadline and that of UNTIL. */
+  private static long deadlineOf(Exchange request) {
+    List<String> words = request.command();
+    String id = words.get(1);
+    long ofId =
+        request.hasDatedId()
+            ? Long.parseLong(id.substring(id.lastIndexOf('@') + 1))
+            : Long.MAX_VALUE;
+    return words.contains("UNTIL") ? Math.min(ofId, Long.parseLong(words.get(3))) : ofId;
   }
 
   private Report audit(String... flags) throws Exception {

@@ -53,6 +53,11 @@ final class AutoSplitterCheck {
   /** Stands for the node's host, which tells of the topology and takes the requests. */
   private static final class Desk implements Machine<Placement.Ask> {
     private final TreeMap<Long, Integer> shardById = new TreeMap<>();
+    private final boolean answers;
+
+    Desk(boolean answers) {
+      this.answers = answers;
+    }
 
     @Override
     public void start(Context context) {
@@ -69,7 +74,9 @@ final class AutoSplitterCheck {
           Math.abs((at - slots.first()) - (slots.last() + 1 - at)) <= 1, "it is split in half");
       Integer before = shardById.put(ask.id(), split.shard());
       Require.ofSender(before == null || before == split.shard(), "an id names one change");
-      context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
+      if (answers) {
+        context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
+      }
     }
 
     /** An id keeps its outcome, so a refusal would be for ever. */
@@ -78,16 +85,24 @@ final class AutoSplitterCheck {
     }
   }
 
-  static Check check() {
+  static Check answered() {
+    return check("placement.splitter", true);
+  }
+
+  static Check unanswered() {
+    return check("placement.splitter.unanswered", false);
+  }
+
+  private static Check check(String name, boolean answers) {
     Piece node =
         Piece.model("any node")
-            .bind(_ -> new Desk(), Placement.DESK)
+            .bind(_ -> new Desk(answers), Placement.DESK)
             .bind(_ -> new Scales(), Resharding.SHARD)
             .start(Placement.DESK.at(NODE));
     for (ShardMap.Owner shard : CHART.map().owners()) {
       node = shard.nodes().contains(NODE) ? node.start(Resharding.at(NODE, shard.shard())) : node;
     }
-    return Check.named("placement.splitter")
+    return Check.named(name)
         .of(
             Piece.real("splitter")
                 .bind(

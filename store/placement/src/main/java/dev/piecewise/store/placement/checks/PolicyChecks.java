@@ -65,7 +65,8 @@ final class PolicyChecks {
         prompt(),
         repairs(),
         repairsPastStuckOnes(),
-        AutoSplitterCheck.check());
+        AutoSplitterCheck.answered(),
+        AutoSplitterCheck.unanswered());
   }
 
   private static Check anything(String name, PlacementScenario placementScenario, int window) {
