@@ -84,10 +84,10 @@ class PromisesTest {
     for (Path round : HistoryFile.allIn(dir.resolve("history"))) {
       HistoryFile.read(round).stream().filter(it -> it.says("EXPIRED")).forEach(expired::add);
     }
-    System.out.println(expired.size() + " requests had expired");
 
     assertThat(expired)
-        .as("requests that were answered EXPIRED before their deadlines")
+        .as("the requests that were answered EXPIRED, none before its deadline")
+        .isNotEmpty()
         .noneMatch(
             it -> beganMillis + it.answeredNanos() / 1_000_000 + slackMillis < deadlineOf(it));
   }

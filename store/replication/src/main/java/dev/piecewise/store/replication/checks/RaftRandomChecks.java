@@ -115,11 +115,15 @@ final class RaftRandomChecks {
         stormy(THREE.progress("deep", Crash.values()))
             .reachesMark("snapshot installed", "leader cut off")
             .search(onceFounded(STORMY, 20_000, 300)),
+        stormy(THREE.progressAsDirectory("deep", Crash.values()))
+            .search(onceFounded(STORMY, 4_000, 300)),
         stormy(BUSY.progress("busy", RESTARTS)).search(onceFounded(STORMY, 300, 800)),
         moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
         stormy(PACED.refinement("deep", RESTARTS))
             .reaches("two reigns at once", RaftStates::hasTwoReigns)
             .reachesMark("snapshot installed", "understudy answered first")
+            .search(onceFounded(STORMY, 3_000, 400)),
+        stormy(PACED.refinementAsDirectory("deep", RESTARTS))
             .search(onceFounded(STORMY, 3_000, 400)),
         moving(MOVING.refinement("moving", RESTARTS)).search(onceFounded(STORMY, 500, 600)));
   }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 record RaftScenario(
     List<Integer> members, List<Integer> spares, ReplicationSettings settings, Demand demand) {
   static final String NAME = "0";
+  private static final String DIRECTORY = ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY);
 
   static RaftScenario ofThree(Demand demand) {
     return new RaftScenario(List.of(0, 1, 2), List.of(), RaftPieces.TINY, demand);
@@ -53,23 +54,38 @@ record RaftScenario(
 
   /** The directory's log has no dependencies, so a leader counts restarted followers sooner. */
   Check safetyAsDirectory(String name, Crash... crashes) {
-    String log = ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY);
-    Piece system = LogPieces.promising(replicas(log)).and(clients(log));
+    Piece system = LogPieces.promising(replicas(DIRECTORY)).and(clients(DIRECTORY));
     return RaftInvariants.addTo(named("safety.directory." + name, crashes).of(system));
   }
 
   Check refinement(String name, Crash... crashes) {
-    return named("refines-log." + name, crashes)
-        .of(replicas())
-        .refines(
-            LogPieces.model(
-                NAME, members, spares.stream().filter(node -> !members.contains(node)).toList()))
-        .within(clients());
+    return refinementOf(NAME, name, crashes);
+  }
+
+  Check refinementAsDirectory(String name, Crash... crashes) {
+    return RaftInvariants.addTo(refinementOf(DIRECTORY, "directory." + name, crashes));
   }
 
   Check progress(String name, Crash... crashes) {
+    return progressOf(NAME, name, crashes);
+  }
+
+  Check progressAsDirectory(String name, Crash... crashes) {
+    return RaftInvariants.addTo(progressOf(DIRECTORY, "directory." + name, crashes));
+  }
+
+  private Check refinementOf(String log, String name, Crash... crashes) {
+    return named("refines-log." + name, crashes)
+        .of(replicas(log))
+        .refines(
+            LogPieces.model(
+                log, members, spares.stream().filter(node -> !members.contains(node)).toList()))
+        .within(clients(log));
+  }
+
+  private Check progressOf(String log, String name, Crash... crashes) {
     return named("progress." + name, crashes)
-        .of(replicas().and(clients()))
+        .of(replicas(log).and(clients(log)))
         .patience(10_000)
         .finishes("a leader serves, and all have caught up", RaftStates::isSettledOrExcused);
   }
