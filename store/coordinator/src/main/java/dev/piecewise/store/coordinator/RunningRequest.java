@@ -24,6 +24,9 @@ final class RunningRequest {
   /** Whether the round is withdrawn, and the shards have been told. */
   boolean withdrawn;
 
+  /** Whether a shard may have gone on from disks alone since the round began. */
+  boolean spansRecovery;
+
   long askedAtMillis;
   int conflicts;
 

@@ -77,10 +77,12 @@ public final class Participant implements Machine<Object> {
   /** Those who asked something since the last news of a leader, and will be told the next. */
   private final Set<Ref<Shard.Reply>> clients = new LinkedHashSet<>();
 
-  /** What came while the reign was not yet ready for it. */
+  /** What came while the leadership was not yet ready for it. */
   private final Deque<Object> early = new ArrayDeque<>();
 
-  /** Only what others have said. A reign adds the shard's own splits, which it may yet lose. */
+  /**
+   * Only what others have said. A leadership adds the shard's own splits, which it may yet lose.
+   */
   private ShardMap map;
 
   /** Those that an operator has listed, until this replica as the leader has recorded that. */
@@ -125,7 +127,7 @@ public final class Participant implements Machine<Object> {
     cells.forEach(
         (key, versionedValue) -> rows.put(RowKeys.data(key), new ShardRow.Data(versionedValue)));
     long keys = cells.values().stream().filter(VersionedValue::isPresent).count();
-    rows.put(RowKeys.CENSUS, new ShardRow.KeyCount(keys, 0));
+    rows.put(RowKeys.KEY_COUNT, new ShardRow.KeyCount(keys, 0));
     return rows;
   }
 
@@ -197,7 +199,7 @@ public final class Participant implements Machine<Object> {
     }
     if (shardLeader == null) {
       client.ifPresent(it -> advise(it, context));
-      adviseFellow(message, context);
+      advisePeer(message, context);
       passAnswerOn(message, context);
     } else if (shardLeader.isReadyFor(message)) {
       serve(message, context);
@@ -221,9 +223,7 @@ public final class Participant implements Machine<Object> {
         changeLeader(context.self().node(), context);
         shardLeader =
             new ShardLeader(
-                new LeaderState(shard, foundedWith, map, leadership, fetcher, participantSettings),
-                uncertainIds,
-                participantSettings);
+                shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->
@@ -278,7 +278,7 @@ public final class Participant implements Machine<Object> {
   private void serve(Object message, Context context) {
     switch (message) {
       case Shard.Request request -> shardLeader.take(request, context);
-      case PeerShard.Message fromFellow -> shardLeader.take(fromFellow, context);
+      case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
@@ -311,7 +311,7 @@ public final class Participant implements Machine<Object> {
     relocation().ifPresent(owner -> context.send(client, new Shard.Relocated(owner)));
   }
 
-  private void adviseFellow(Object message, Context context) {
+  private void advisePeer(Object message, Context context) {
     Object question =
         message instanceof PeerShard.QueryVoteWithSlots queryVoteWithSlots
             ? queryVoteWithSlots.resolve()

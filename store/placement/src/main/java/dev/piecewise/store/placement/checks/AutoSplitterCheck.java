@@ -5,6 +5,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
@@ -53,11 +54,6 @@ final class AutoSplitterCheck {
   /** Stands for the node's host, which tells of the topology and takes the requests. */
   private static final class Desk implements Machine<Placement.Ask> {
     private final TreeMap<Long, Integer> shardById = new TreeMap<>();
-    private final boolean answers;
-
-    Desk(boolean answers) {
-      this.answers = answers;
-    }
 
     @Override
     public void start(Context context) {
@@ -74,7 +70,7 @@ final class AutoSplitterCheck {
           Math.abs((at - slots.first()) - (slots.last() + 1 - at)) <= 1, "it is split in half");
       Integer before = shardById.put(ask.id(), split.shard());
       Require.ofSender(before == null || before == split.shard(), "an id names one change");
-      if (answers) {
+      if (context.chooseBoolean()) {
         context.send(ask.client(), new Placement.Answer(ask.id(), new ChangeOutcome.Done()));
       }
     }
@@ -85,31 +81,22 @@ final class AutoSplitterCheck {
     }
   }
 
-  static Check answered() {
-    return check("placement.splitter", true);
-  }
-
-  static Check unanswered() {
-    return check("placement.splitter.unanswered", false);
-  }
-
-  private static Check check(String name, boolean answers) {
+  static Check check() {
     Piece node =
         Piece.model("any node")
-            .bind(_ -> new Desk(answers), Placement.DESK)
+            .bind(_ -> new Desk(), Placement.DESK)
             .bind(_ -> new Scales(), Resharding.SHARD)
             .start(Placement.DESK.at(NODE));
     for (ShardMap.Owner shard : CHART.map().owners()) {
       node = shard.nodes().contains(NODE) ? node.start(Resharding.at(NODE, shard.shard())) : node;
     }
-    return Check.named(name)
+    return Check.named("placement.splitter")
         .of(
             Piece.real("splitter")
                 .bind(
-                    _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1)),
-                    Placement.WATCHER,
-                    Resharding.DIRECTOR,
-                    Placement.CLIENT)
+                    new Blueprint(
+                        AutoSplitter.INTERFACES,
+                        _ -> new AutoSplitter(MOST_KEYS, Duration.ofSeconds(1))))
                 .start(Placement.WATCHER.at(NODE)))
         .within(node)
         .faults(Faults.lossy())

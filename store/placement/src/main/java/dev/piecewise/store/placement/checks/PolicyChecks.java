@@ -65,8 +65,7 @@ final class PolicyChecks {
         prompt(),
         repairs(),
         repairsPastStuckOnes(),
-        AutoSplitterCheck.answered(),
-        AutoSplitterCheck.unanswered());
+        AutoSplitterCheck.check());
   }
 
   private static Check anything(String name, PlacementScenario placementScenario, int window) {
