@@ -1,6 +1,54 @@
 # Changed tests
 
-A test that was wrong may only be replaced by one as strict. An independent review read the changes since f054481 to tests, checks, monitors,
+A test that was wrong may only be replaced by one as strict. The table says what has become of each change that a review called weaker.
+The sections after it are the record of those reviews, and each describes the tests of its own time.
+
+## The present state
+
+"Restored" marks the latest changes, which only add demands. They have passed, but have had no independent review. The other rows come from reading the code and this file.
+
+| What was weakened | State | Now, or what would restore it |
+|---|---|---|
+| `store.resharding` was cut from 40 runs to 12 | Restored | It has 40 runs, which took 105 s of CPU where the table of times has 49 for 12 |
+| Nothing showed that "no quorum would elect a log that lacks a commit" can fail | Restored | The trace `commit-an-old-term-by-counting` ends in that invariant, and `OldBugsTest` plants its bug |
+| `DeterminismTest` exempted any `Context`, and then any class named `Readdressed` | Restored | It exempts one class, by its full name |
+| `placement.splitter` had no run in which a request goes unanswered | Mended earlier | Each request may be answered or not |
+| `whole.huge.promises` demanded only 50 messages in flight | Restored | It demands an election again. Its test takes 20,000 steps, where it took 3,000. With 3,000 none of 18 runs had an election, and with 20,000 the first run of each of three seeds did. It has never demanded a commit |
+| The audit takes `-EXPIRED` and `-ERR UNTIL` on trust | Restored in part | The three-node case of `PromisesTest`, whose nodes share its clock, demands that some request expires, and none before its deadline. One run had 163. The verb `audit` still cannot know the clocks of other machines, and `-ERR UNTIL` is still trusted |
+| The directory's log lost its exhaustive searches, refinement and progress | Mended earlier | Six checks `replication.*.directory.*` have their twins' bounds |
+| `RecoverTest` no longer wrote across two shards before a loss | Mended earlier | `theDirectoryAndAShardLoseEveryReplica` has an acknowledged `MSET`, whose surviving half must be kept or listed |
+| The refinement of a split while ids expire was dropped | Mended earlier | `participant.split.expiry` checks it, by 300 sampled runs |
+| `two-lost-logs-at-any-time` ran only on request | Mended earlier | It always runs |
+| `PromisesTest` and `StatusTest` could leave faults out unnoticed | Mended earlier | `.ci/run` sets `CI=true`, under which a missing fault or a skipped test fails |
+| `DamageTest`, `AbsencesTest`, `two-old-deaths.py`, `Change.move`, `redisCliLoadsInBulk`, `PacingTest`, `WideAttemptTest` and "shards are never joined" | Mended earlier | See their sections below. `AbsencesTest` has since gone with its subject. On real processes a wrong span still gives `-TRYAGAIN`, and does not stop the node |
+| `WideReadsTest` lost its write behind the crowd, and its reads of 31 keys | Mended earlier | `DeadlinesTest` has both. The write must be answered in 2 s, and its resend must commit |
+| The exchange of topologies need not end with one node gone | No subject | `TopologySync` is deleted. `placement.old-disks.without-the-directory` demands that a restart ends without the directory |
+| Only its trace guarded `answer-to-an-earlier-roll-call` | No subject | The roll call is deleted. `reply-to-an-earlier-start` is a like mistake in the directory's answer |
+| `OperatorTest`'s passing half became a check with a patience | No subject | `--accept-risk` and vouching are deleted |
+| Deep refinement tracks every state of the model in one run of 16. Under `--time` it is one in 128, and most runs test invariants at every fifth step | **Stands** | Track them in every run, at [its cost](one-explanation.md) |
+| Placement's search from *after two moves* was dropped, as were a fault that caught nothing and some runs of other new checks | **Stands** | Stage that search again. The other cuts were not recorded one by one |
+| Five checks that came of the mutants were [loosened](mutants.md#wrong-guesses) before their first commit | **Stands** | Their first forms promised too much. Each needs a model or driver that can express the case |
+| The checks that nothing waits for a timer left the default plan | **Stands**, and was accepted | The tests still run them |
+| The shard's model lets a read go before an untold vote, and lets a shard answer `Forgotten` about any vote across shards that shows a value, or that is thinned | **Stands** | A model that knows the size at which a vote is abridged. For thinned stamps the old rule is false |
+| Only replication's own checks hold anything back from an understudy | **Stands** | One check of the whole store with `RaftPieces.GATHERING`, which must reach "understudy answered first" |
+| `replication.forced-restart*` lack replication's invariants before the restart | **Stands** | Demand `RaftInvariants` until the restart is forced |
+| No present check is known to find `reply-of-an-earlier-term` | **Stands** | A long search: the deleted check needed 758 s. Its schedule guards it |
+| `conform` takes log positions off the messages | **Stands** | Judge them in recordings. `store.log-positions` judges them in the checker |
+| The patches `old-disks-take-a-shard-back`, `sole-member-counts-an-old-support` and `old-disk-counts-at-once` each take out more than one rule | **Stands** | A run for each in which its first rule is the only defence. `store.former-replicas.moved-back` guards the floor |
+| `ShardReconciliationTest` no longer shows orphans in a shard that went back and was never forced | **Stands** | A case in which the witness goes back too, and no other shard depends on what was lost |
+| `LostCoordinatorTest` resends in its first round | **Stands** | A cold cluster that always commits within the limit of 2 s. Then remove the resend |
+| `participant.split.crashing` has an instant fetcher, so the plan does not count it | **Stands** | Real fetchers, which multiply its states |
+| `BacklogTest` has instant fetchers, **and fails with real ones** | **Stands** | [A cheaper first contact](plan-runs-the-nodes-protocol.md) between shards |
+| The ledger sends only dated ids | **Stands** | Let some transfers have undated ids. The audit's history and `OldFoldersTest` send both kinds |
+| The participant's exhaustive races of a claim use only a dated id | **Stands** | A twin with an undated id and `UNTIL`. Random runs and `coordinator.refines.undated-id` have that case |
+| No test has the scene of B16 with a witness that went back too | **Stands** | Add that case to `aLateNodeDoesNotBringBackTheTopologyThatWasGivenUp` |
+| `aRecoveryIsRememberedAfterAnyNumberOfRestarts` no longer shows that the timeline decides anything | No subject | Generations decide |
+| `norMayAMonitorDraw` expects `inconclusive`, not a violation, and three expected messages name less | **Stands** | A draw that happens once in a JVM has no trace that replays. The verdict still fails a test or a plan |
+| `PlantedBugsTest`, the heaviest case of `HostileClientsTest`, `participant.split.held-vote` and the other checks on request are not in the default suite | **Stands** | They take too long for it. `./piecewise test --long` runs them |
+
+# The changes since f054481
+
+An independent review read the changes since f054481 to tests, checks, monitors,
 models and the audit's judgements, and the later edits to those that were new. Times are from a busy machine.
 
 ## Looser, and put back

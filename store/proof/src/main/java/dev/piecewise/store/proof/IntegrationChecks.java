@@ -101,6 +101,7 @@ final class IntegrationChecks {
   private static Check huge() {
     return tallied("whole.huge.promises", StoreScenario.HUGE)
         .reaches("50 messages in flight", view -> view.inFlight() >= 50)
+        .reachesMark("elected")
         .search(Search.deep(STORM.inFlight(20_000), 1, 60_000, Search.Strategy.SWARM));
   }
 

@@ -33,11 +33,11 @@ class StorePlanTest {
     return CheckTests.staysFixed(new StorePlan(), Path.of("traces"));
   }
 
-  /** Its declared run takes over a minute. */
+  /** Its declared run takes minutes. A third of it is enough for an election. */
   @Test
   void theLargestControlGetsGoing() {
     Check huge = new StorePlan().find(HUGE).orElseThrow();
-    Search shorter = Search.deep(huge.search().bounds(), 1, 3_000, Search.Strategy.SWARM);
+    Search shorter = Search.deep(huge.search().bounds(), 1, 20_000, Search.Strategy.SWARM);
     CheckTests.assertPasses(
         huge.search(shorter), Options.standard().traces(Path.of("target", "traces")));
   }
