@@ -556,3 +556,50 @@ Both mistakes were corrected, and the faults were run again with the same seed.
 So the open bugs were not tried, and the promises that they break cannot be called kept. The three stock runs were not repeated at 064227c6. Two of B191's four parts were not tried, nor were B194 to B201.
 P56, P57 and P65 to P77 were not exercised. P12 is shown to mean synced, but not strictly synced twice. For most promises from P41 on, only some parts were tried.
 Only one new fault had a control, and none was run on a commit that has its bug. In four of them the judged clients began only after the loss. No added fault met overload or wrong clocks.
+
+## The frozen list, after the witness, generations, deadlines and dated ids
+
+An independent review ran the frozen list on two commits, with the seed 3139 at 0376dfc9 and 59144 at 68c84c75. Up to five clusters shared ten cores, so the rates mean nothing.
+**No run showed a lost write or a wrong answer. One stock fault left a cluster unavailable for good.**
+
+| Run | Commit | Requests | Result |
+|---|---|---|---|
+| Default acts | 0376dfc9 | 962,995 | Held, with 56 promises exercised and 151,315 acknowledged writes traced |
+| All twelve faults of disks | 0376dfc9 | 584,776 | Held |
+| Ten power cuts of all nodes | 0376dfc9 | 12,005 transfers | Held |
+| The ledger on 12 processes, at 2,000 a second, beside other clusters | 0376dfc9 | 104,020 transfers | The audit passed. The waits were far beyond their limits, and 9,259 requests had no final answer in 15 s |
+| The same, alone on the ten cores | 0376dfc9 | 104,020 transfers | The audit passed, and all were answered. The p99 was 1.7 s, with one bad window of four |
+| New: `main` and `clocks` with the added requests | 0376dfc9 | 624,996 and 265,303 | Held |
+| New: seven power cuts that take the witness too | 0376dfc9 | 6,961 transfers | Held |
+| New: all disks go back in place, and the latest ones return | 0376dfc9 | 60,539 timed | The data held. **P82 was reported**, see below |
+| The same, alone on the ten cores | 0376dfc9 | 42,327 | Held |
+| New: the same with the witness away; two disks go back beside a replica that lags | 0376dfc9 | 52,164 and 49,813 | Held |
+| New: the witness is away, then `resume` and another witness; the witness hangs | 0376dfc9 | 68,896 and 57,569 | Held |
+| New: five pauses with input waiting, and then a shard that is away | 0376dfc9 | 82,738 | Held |
+| New: two paused nodes are given up, and wake | 0376dfc9 | 33,469 timed | **P1, P11, P30 and P34 were reported**, by a mistake of the check |
+| The same after the correction; and with the two running on, cut off | 0376dfc9 | 34,160 and 43,408 | Held. All 20 half transfers of each were listed, and stayed `-UNCERTAIN` across a restart |
+| Default acts | 68c84c75 | 1,020,977 | Held, with 57 promises exercised and 193,176 acknowledged writes traced |
+| Eleven faults of disks | 68c84c75 | 495,957 | Held |
+| The twelfth, `replaced-wakes` | 68c84c75 | | **P34 is broken**, and so nothing could be read back a second time (P1, P11, P30) |
+| Ten power cuts of all nodes | 68c84c75 | 9,411 transfers | Held |
+| New: the given-up nodes that wake; the two disks that go back | 68c84c75 | 35,874 and 51,366 | Held |
+| Controls: all disks go back; the five pauses | d98a959a | | Both failed, as they must. 1,934 acknowledged writes were gone in the first, and old input was run after every pause in the second |
+
+**A process that outlives its replacement is taken for an old disk.** Node 0 was paused, and a second process with its id caught up on an empty folder. The first woke, and the second was stopped.
+The first caught up without a restart, `status` had every node `up` and every shard `healthy`, and all keys were read. Then all nodes were killed and node 1 was erased.
+No shard served again: `status` said that node 0's disk had gone back, and that the cure was `recover --accept-data-loss`. One lost disk must not need that.
+By reading, `ReportedMarks` drops each report whose serial is below the replacement's, so the record keeps the replacement's mark. That code is the same at 0376dfc9, where the seed happened to erase the replaced node itself.
+
+**The 2 s.** In one run, 21 refusals took up to 2.8 s. Each answered the first request of a connection to a node that had just started, while five clusters shared the cores.
+A client cannot see when the node read a request, or whether its threads got to run, so this run could not tell. No other run of these two commits showed such a wait.
+The judge allows 2.5 s, and excuses waits that overlap a pause of the node, a stall of the client or a spell of overload.
+
+**The mistake of the check.** After `recover --lost` it did not mark the lost nodes as removed in the description, which the manual asks for. A survivor on an erased folder then waited for them.
+The fault now marks them, and was run again with the same seed and assertions. A second reader was asked to check that correction, and had not answered when this was written.
+
+**What the check gained.** P78 to P87 are: old disks serve nothing, the witness is needed only as stated, undated ids are kept, dated ids, the 2 s, input from before a pause, the refusal words, given-up nodes, `-UNCERTAIN`, and merged writes.
+In every run the judge now demands each refusal's own word, times each reply, and lets no undated id be forgotten. The stock runs send what they sent before, except that the control of P21's script has a dated id, since no other is forgotten.
+The added requests date half of their ids, resend undated ones after the retention time, and send pipelines of up to 80 plain commands.
+
+**Left out.** No bug was planted in a node, and the judge's own self-test was not run after these changes. The faults that earlier sections added were not run, nor an interrupted `recover`, a copied cluster or `--witness none`.
+No added fault met overload or wrong clocks. The benchmark's waits were not compared with those of d98a959a. Nothing after 68c84c75 was checked.
