@@ -108,7 +108,13 @@ final class DirectoryLeader {
     reportedMarks.logNewStarts();
     heartbeat
         .unsure()
-        .or(heartbeat::unlogged).or(() -> heartbeat.mark().filter(reportedMarks::hasOutlivedItsReplacement).map(DiskMark::start))
+        .or(heartbeat::unlogged)
+        .or(
+            () ->
+                heartbeat
+                    .mark()
+                    .filter(reportedMarks::hasOutlivedItsReplacement)
+                    .map(DiskMark::start))
         .ifPresent(incarnation -> doubt(heartbeat.node(), incarnation, heartbeat.known(), context));
     surplusReplicaHolders.hear(heartbeat, context);
     if (!clusterMember.addresses().equals(heartbeat.addresses()) && mayChange()) {
@@ -271,7 +277,7 @@ final class DirectoryLeader {
         movePlanner.tick();
         tasks.tick(context);
         witnessWriter.tick();
- reportedMarks.tick();
+        reportedMarks.tick();
         settleDoubts(context);
         hailTheSilent(context);
         if (mayChange()) {

@@ -146,7 +146,8 @@ final class DrivenDirectory {
         }
         case Witness.Write write when !hungWitnesses.contains(write.location()) ->
             directoryLeader.hear(witness(write.location(), write.record()), context);
-        case Table.ConfirmLeadership question -> directoryLeader.confirmed(question.number(), context);
+        case Table.ConfirmLeadership question ->
+            directoryLeader.confirmed(question.number(), context);
         case DirectoryProtocol.MarkOnRecord(long start, var mark, _) ->
             mark.filter(it -> it.start() != start).ifPresent(shownToOthers::add);
         case DirectoryProtocol.TopologyUpdate news ->
