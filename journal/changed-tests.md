@@ -831,3 +831,8 @@ The reviewer wrote none of them, and read the differences without running them.
 |---|---|
 | `DeadlinesTest.aCrowd…` sends its unrelated write behind the crowd again, and its narrow reads have 31 keys again | That write can no longer wait for its turn. It must be answered within 2 s, and its resend must commit by 3.5 s, where the old test allowed 7 s |
 | `PauseMonitor` starts over at a crash, and `connection.pause` has one | It held a dead process's pause against the next one, which `CounterpartsTest` showed. It still catches `pause-spares-waiting-calls` |
+
+# A review of `ids-stay-behind`
+
+Its schedule now expects "an id takes effect at most once" where it expected any failure of the refinement. A reader who did not write the change found it as strict: the patch and the steps are the same,
+and that is the promise which the patch's header names.
