@@ -34,6 +34,11 @@ The price is that a guide knows its model's step names, and a stale guide looks 
 It took "the replica's next message is a hint" for proof of that. The first long run gave four false alarms in 15 million messages:
 a leader's hint can be about something else. The rule is narrower now, and a wrong guess is reported as inconclusive.
 
+**A second wrong guess: counting patience in entries.** The guide gave up on a read after 200,000 entries, and on a write after 50,000. `ConformTest` was then inconclusive in one whole run of the suite of two,
+and in two of seven runs on crowded cores. In the recording that was traced, a cold leader took 58,000 entries to answer one write, most of them questions about votes and resends, and it did answer.
+So the guide now also waits for 5,000 commits (a read) or 2,000 (a write), since only commits make an open request dear, and holds at most 400,000 entries ahead. Both kept recordings then passed.
+The recording of the suite's own failure, which was a read's, was not kept, so that it has the same cause is inferred. The flood itself is the store's: a backlog multiplies work.
+
 ## What changed in the models
 
 Nothing that they allow, apart from a start in mid-life (`Past`, and a log's starting length).

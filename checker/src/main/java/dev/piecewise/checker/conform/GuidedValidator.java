@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Follows a recording with one state of a model, which is stepped in place as a guide directs. */
 public final class GuidedValidator<M extends SharedModel<?>> implements TraceValidator {
   /** How far a guide may look ahead. */
-  private static final int MOST_ENTRIES_AHEAD = 100_000;
+  private static final int MOST_ENTRIES_AHEAD = 500_000;
 
   private static final int MOST_OPTIONS_SHOWN = 8;
 

@@ -31,6 +31,12 @@ final class CommitLookahead {
   /** A leader that is cut off or paused may never say what became of a write. */
   private static final int MOST_ENTRIES_AHEAD = 50_000;
 
+  /** A stalled shard's resends fill the recording too, so this many commits must also have come. */
+  private static final int MOST_COMMITS_AHEAD = 2_000;
+
+  /** Whatever they are, since all are held in memory. */
+  private static final int MOST_ENTRIES_HELD = 400_000;
+
   /** Some changes of a commit. {@code whole} is all of it if these are its last, or else empty. */
   record Stretch(List<Disk.Change> changes, List<Disk.Change> whole) {}
 
@@ -100,7 +106,14 @@ final class CommitLookahead {
   boolean isReadyFor(RecordedStep recordedStep) {
     return recordedStep.kind() != RecordedStep.Kind.NOTED
         || !open.containsKey(writeIn(recordedStep))
-        || foreseen - followed > MOST_ENTRIES_AHEAD;
+        || hasLookedFarEnough();
+  }
+
+  private boolean hasLookedFarEnough() {
+    long entries = foreseen - followed;
+    return entries > MOST_ENTRIES_HELD
+        || (entries > MOST_ENTRIES_AHEAD
+            && coming.values().stream().mapToInt(Deque::size).sum() > MOST_COMMITS_AHEAD);
   }
 
   /** Follows the next entry, and returns what the model of this shard has to catch up on. */

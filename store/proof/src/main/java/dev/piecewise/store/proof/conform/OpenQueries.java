@@ -24,8 +24,14 @@ final class OpenQueries {
   /** A real shard refuses a read after half a second. This is many seconds of a busy one's life. */
   private static final int MOST_ENTRIES_OPEN = 200_000;
 
+  /**
+   * A stalled shard's resends fill the recording too. They change no key, so they cost an open
+   * query nothing, and it is kept until so many commits have passed as well.
+   */
+  private static final int MOST_COMMITS_OPEN = 5_000;
+
   /** {@code replicas} has those that have an unanswered copy, once for each. */
-  private record Open(long since, Ref<?> client, List<Ref<?>> replicas) {}
+  private record Open(long since, long sinceCommits, Ref<?> client, List<Ref<?>> replicas) {}
 
   private final LinkedHashMap<AttemptId, Open> open = new LinkedHashMap<>();
 
@@ -36,6 +42,7 @@ final class OpenQueries {
   private final SpillableMap<AttemptId, AttemptId> doubted;
 
   private long entries;
+  private long commits;
 
   OpenQueries(SpillableMaps spillableMaps) {
     doubted = spillableMaps.create();
@@ -70,21 +77,27 @@ final class OpenQueries {
           when has(latest) && open.get(latest).client().equals(recordedStep.to()) ->
           close(latest, replica, true, giveUp);
       case Table.BecameLeader _, Table.BecameFollower _ -> dropAll(replica, giveUp);
+      case CommitHint _ -> commits++;
       case null -> dropAll(replica, giveUp);
       default -> {}
     }
-    while (!open.isEmpty() && open.firstEntry().getValue().since() < entries - MOST_ENTRIES_OPEN) {
+    while (!open.isEmpty() && isTooOld(open.firstEntry().getValue())) {
       AttemptId old = open.pollFirstEntry().getKey();
       doubted.put(old, old);
       giveUp.accept(old);
     }
   }
 
+  private boolean isTooOld(Open query) {
+    return query.since() < entries - MOST_ENTRIES_OPEN
+        && query.sinceCommits() < commits - MOST_COMMITS_OPEN;
+  }
+
   private void took(AttemptId query, Ref<?> client, Ref<?> replica) {
     Open before = open.remove(query);
     var replicas = before == null ? new ArrayList<Ref<?>>() : before.replicas();
     replicas.add(replica);
-    open.put(query, new Open(entries, client, replicas));
+    open.put(query, new Open(entries, commits, client, replicas));
     justTook.put(replica, query);
   }
 
