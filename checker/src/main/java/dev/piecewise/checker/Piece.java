@@ -1,5 +1,8 @@
 package dev.piecewise.checker;
 
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.checker.rules.StepRules;
+import java.util.function.UnaryOperator;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
 import dev.piecewise.machine.Blueprint;
@@ -59,7 +62,24 @@ public final class Piece {
     return with(new PrimitivePiece.Binding(blueprint.interfaces(), blueprint.factory(), List.of()));
   }
 
-  /** Adds one model that answers at all of these addresses. */
+  /** Holds each step of the machines that were bound last to some rules, in every check. */
+public Piece obeying(Supplier<? extends StepRules> rules) {
+  return withLastBinding(binding -> binding.obeying(rules));
+}
+
+/** Says how to build the machines that were bound last in a run that draws its settings. */
+public Piece drawnAs(Function<Draw, Blueprint> blueprint) {
+  return withLastBinding(binding -> binding.drawnAs(blueprint));
+}
+
+private Piece withLastBinding(UnaryOperator<PrimitivePiece.Binding> change) {
+  if (part().bindings().isEmpty() || !part().bindings().getLast().shared().isEmpty()) {
+    throw new CompositionError("Rules and drawn settings belong to one machine. Bind one in %s first.", name());
+  }
+  return with(part().withLastBinding(change));
+}
+
+/** Adds one model that answers at all of these addresses. */
   public Piece share(Supplier<? extends SharedModel<?>> factory, List<? extends Ref<?>> addresses) {
     if (!part().model()) {
       throw new CompositionError(

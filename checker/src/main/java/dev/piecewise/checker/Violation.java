@@ -16,6 +16,8 @@ public record Violation(Kind kind, String promise, String blames, String detail)
     ASSERTION,
     MONITOR,
     INVARIANT,
+/** A machine broke one of its step rules. */
+RULE,
     REFINEMENT,
     PROGRESS,
     NONDETERMINISM,
@@ -39,7 +41,12 @@ public record Violation(Kind kind, String promise, String blames, String detail)
     return kind.name().toLowerCase(Locale.ROOT) + ": " + promise;
   }
 
-  /** Whether it is that some code ran out of memory. */
+  /** Whether a headline is that of a step rule that was broken, or itself failed. */
+public static boolean isOfRule(String headline) {
+  return headline.startsWith("rule: ") || headline.contains(": a step rule ");
+}
+
+/** Whether it is that some code ran out of memory. */
   public boolean fillsTheHeap() {
     return promise.endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }

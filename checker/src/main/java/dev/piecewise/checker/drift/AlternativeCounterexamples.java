@@ -59,7 +59,7 @@ final class AlternativeCounterexamples {
     List<Check> unheard =
         checks.stream()
             .filter(check -> !heard.contains(check.name()))
-            .map(check -> check.search(sampling(check.search(), mishaps)))
+            .map(check -> check.withoutStepRules().search(sampling(check.search(), mishaps)))
             .toList();
     Optional<Result> found =
         diagnosisBudget.runTogether(unheard, round, false).stream()

@@ -56,9 +56,9 @@ final class ShortestMismatchSearch {
   private int cleared;
 
   ShortestMismatchSearch(Check check, DiagnosisBudget diagnosisBudget) {
-    this.check = check;
+    this.check = check.withoutStepRules();
     this.diagnosisBudget = diagnosisBudget;
-    rerun = diagnosisBudget.rerun(check);
+    rerun = diagnosisBudget.rerun(this.check);
   }
 
   DriftFinding explain(Result failed) {

@@ -35,7 +35,7 @@ final class LibraryCheck {
     Bounds bounds = check.search().bounds();
     refuse(check.model().isPresent(), "refines: let the driver keep a model, such as Linearizable");
     refuse(check.environment().isPresent(), "within");
-    refuse(!check.finishes().isEmpty(), "finishes");
+    refuse(!check.allFinishes().isEmpty(), "finishes");
     refuse(check.clockReadings().size() > 1, "clockReadings");
     refuse(!check.clockReadingsByNode().isEmpty(), "clockReadingsOn");
     refuse(check.search() instanceof Search.Staged, "a staged search");

@@ -1,5 +1,9 @@
 package dev.piecewise.checker.module;
 
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.machine.Blueprint;
+import java.util.Optional;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -30,11 +34,24 @@ public record PrimitivePiece(
    *
    * @param faces the first is the machine's main interface
    * @param shared the addresses of a shared model, or empty
+   * @param drawn gives the factory for a run with drawn settings, if there are any to draw
    */
   public record Binding(
       List<Interface<?>> faces,
       Function<Ref<?>, ? extends Machine<?>> factory,
-      List<Ref<?>> shared) {}
+      List<Ref<?>> shared, List<Supplier<? extends StepRules>> rules, Optional<Function<Draw, Blueprint>> drawn) {
+  public Binding(List<Interface<?>> faces, Function<Ref<?>, ? extends Machine<?>> factory, List<Ref<?>> shared) {
+    this(faces, factory, shared, List.of(), Optional.empty());
+  }
+
+  public Binding obeying(Supplier<? extends StepRules> more) {
+    return new Binding(faces, factory, shared, ImmutableLists.plus(rules, more), drawn);
+  }
+
+  public Binding drawnAs(Function<Draw, Blueprint> other) {
+    return new Binding(faces, factory, shared, rules, Optional.of(other));
+  }
+}
 
   /** The factory of a shared model, which is the same at all of its addresses. */
   public record Sharing(Supplier<? extends Machine<?>> maker)
@@ -56,7 +73,12 @@ public record PrimitivePiece(
     return new PrimitivePiece(name, model, ImmutableLists.plus(bindings, binding), roots, links);
   }
 
-  public PrimitivePiece with(Root root) {
+  public PrimitivePiece withLastBinding(UnaryOperator<Binding> change) {
+  List<Binding> changed = ImmutableLists.plus(bindings.subList(0, bindings.size() - 1), change.apply(bindings.getLast()));
+  return new PrimitivePiece(name, model, changed, roots, links);
+}
+
+public PrimitivePiece with(Root root) {
     return new PrimitivePiece(name, model, bindings, ImmutableLists.plus(roots, root), links);
   }
 
@@ -106,7 +128,7 @@ public record PrimitivePiece(
                     new Binding(
                         each.faces.stream().map(face).toList(),
                         each.factory,
-                        each.shared.stream().map(address).toList()))
+                        each.shared.stream().map(address).toList(), each.rules, each.drawn))
             .toList(),
         roots.stream()
             .map(each -> new Root(address.apply(each.address), each.disk, each.boots))

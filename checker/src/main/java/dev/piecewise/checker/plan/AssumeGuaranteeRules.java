@@ -287,7 +287,7 @@ public final class AssumeGuaranteeRules {
       text.add("  assumed: what holds at the sizes checked holds at others: " + plan.anySize());
     }
     plan.checks().forEach(check -> text.add(lines.apply(check)));
-    if (plan.checks().stream().anyMatch(check -> !check.finishes().isEmpty())) {
+    if (plan.checks().stream().anyMatch(check -> !check.allFinishes().isEmpty())) {
       text.add("Progress does not compose: it is claimed of the checks, and not of the whole.");
     }
     return text.toString();

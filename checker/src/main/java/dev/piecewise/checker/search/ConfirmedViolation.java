@@ -136,7 +136,7 @@ record ConfirmedViolation(Violation violation, Path file) {
     } catch (ViolationFound thrown) {
       throw new Counterexample(thrown.violation, world.history().steps());
     }
-    for (Condition done : check.finishes()) {
+    for (Condition done : check.allFinishes()) {
       if (asksFor(headline, done)) {
         LivenessChecker.judge(checkSession, world.history().steps(), done);
       }
@@ -154,7 +154,7 @@ record ConfirmedViolation(Violation violation, Path file) {
             check.constraints(),
             check.damageGuards(),
             check.readiness(),
-            check.finishes(),
+            check.allFinishes(),
             goalsOfStages(check.search()))
         .flatMap(List::stream)
         .filter(condition -> isNamedIn(headline, condition));

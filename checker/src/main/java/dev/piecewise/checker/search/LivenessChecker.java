@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Counterexample;
@@ -24,10 +25,19 @@ final class LivenessChecker {
 
   /** Lets a world run on without faults, and throws if its work does not finish. */
   static void requireToFinish(CheckSession checkSession, World world, SplittableRandom random) {
+requireToFinish(checkSession, world, checkSession.check.finishes(), Outage.NONE, random);
+}
+
+/** The same for the work that is promised despite an outage. */
+static void requireToFinish(CheckSession checkSession, World world, Condition done, SplittableRandom random) {
+requireToFinish(checkSession, world, List.of(done), done.outage(), random);
+}
+
+private static void requireToFinish(CheckSession checkSession, World world, List<Condition> promised, Outage outage, SplittableRandom random) {
     int steps = checkSession.check.patience().orElse(FaultFreeRun.MOST_STEPS);
     StepHistory start = world.history();
     for (Condition done :
-        new FaultFreeRun(world, random).unfinished(checkSession.check.finishes(), steps)) {
+        new FaultFreeRun(world, outage, random).unfinished(promised, steps)) {
       if (checkSession.check.patience().isPresent()) {
         // It was usually doomed before the walk, which makes for a far shorter trace.
         judge(checkSession, start.steps(), done);
@@ -57,7 +67,7 @@ final class LivenessChecker {
     for (int seed = 0; seed < walks; seed++) {
       World copy = copies.get();
       copy.testInvariantsEvery(Integer.MAX_VALUE);
-      if (new FaultFreeRun(copy, new SplittableRandom(seed))
+      if (new FaultFreeRun(copy, done.outage(), new SplittableRandom(seed))
           .unfinished(List.of(done), steps)
           .isEmpty()) {
         return;

@@ -20,6 +20,11 @@ final class RandomSearch {
   final Search.Deep search;
   final List<StepHistory> starts;
   final Condition goal;
+
+/** The share of its runs that begin by drawing their settings. */
+double drawnShare;
+
+
   private final CheckSession checkSession;
   private final int wanted;
   private final Queue<StepHistory> found = new ConcurrentLinkedQueue<>();

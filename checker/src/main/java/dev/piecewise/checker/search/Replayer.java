@@ -37,7 +37,7 @@ public final class Replayer {
         () ->
             check.library().isPresent()
                 ? LibraryReplayer.replay(check, trace, options)
-                : replayMachines(check, trace, options, matching));
+                : replayMachines(check.forTraceOf(trace.headline()), trace, options, matching));
   }
 
   private static Replay replayMachines(
@@ -80,7 +80,7 @@ public final class Replayer {
       ConfirmedViolation.judgeEnd(checkSession, world, trace.headline());
     }
     if (trace.headline().startsWith("progress: ")
-        && checkSession.check.finishes().stream()
+        && checkSession.check.allFinishes().stream()
             .noneMatch(it -> ConfirmedViolation.asksFor(trace.headline(), it))) {
       throw new SearchInconclusive("the check no longer has the trace's promise of progress");
     }

@@ -1,5 +1,8 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Search.Strategy;
@@ -40,7 +43,9 @@ final class RunBatch {
   /** The share of runs that have no faults for a while at first. */
   private static final double SPARED = 0.6;
 
-  private static final double AFTERSHOCK = 0.5;
+  
+
+private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
 
   private static final List<Limit> BUDGETS =
@@ -93,7 +98,7 @@ final class RunBatch {
     long number = hurried ? freshRuns++ + AUDIT_ONE_IN * thrift - FIRST_SLOW_RUN : run;
     boolean audited = number % (AUDIT_ONE_IN * thrift) == 0;
     boolean witnessed = number % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
-    StepHistory start = owner.starts.get(random.nextInt(owner.starts.size()));
+    StepHistory start = drawStart();
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
     // Even chances find a quarter as many hard bugs as the others do.
     if (strategies.contains(Strategy.SWARM)
@@ -111,10 +116,18 @@ final class RunBatch {
             steps);
   }
 
-  /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
+  private StepHistory drawStart() {
+  if (owner.drawnShare == 0 || random.nextDouble() >= owner.drawnShare) {
+    return owner.starts.get(random.nextInt(owner.starts.size()));
+  }
+  List<Integer> number = List.of(random.nextInt(StepInput.DrawSettings.DRAWS));
+  return StepHistory.EMPTY.then(new Step(new StepInput.DrawSettings(), number, Step.WHOLE));
+}
+
+/** Faults must sometimes stop early, since a later one may free a run that was stuck. */
   private int lengthOfRun() {
     boolean early =
-        owner.goal == null && !checkSession.check.finishes().isEmpty() && random.nextInt(3) == 0;
+        owner.goal == null && !checkSession.check.allFinishes().isEmpty() && random.nextInt(3) == 0;
     return early ? (int) Math.pow(stepsEach, Math.sqrt(random.nextDouble())) : stepsEach;
   }
 
@@ -220,14 +233,28 @@ final class RunBatch {
     } while (world.history().length() < end && steps.step());
     world.requireInvariants();
     world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
-    LivenessChecker.requireToFinish(checkSession, world, random);
-    if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
+    tryOutage(world);
+LivenessChecker.requireToFinish(checkSession, world, random);
+if (tryOutage(world)) {
+  LivenessChecker.requireToFinish(checkSession, world, random);
+}
+if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
       shakeWhenSettled(world, scheduler);
     }
     return true;
   }
 
-  /**
+  /** Half the time, one of the check's outages begins here and lasts until its work is done. */
+private boolean tryOutage(World world) {
+  List<Condition> promised = checkSession.check.finishesDespite();
+  if (owner.goal != null || promised.isEmpty() || random.nextBoolean()) {
+    return false;
+  }
+  LivenessChecker.requireToFinish(checkSession, world, promised.get(random.nextInt(promised.size())), random);
+  return true;
+}
+
+/**
    * Spends the crashes that are left on a system at rest. In the midst of a run, other work often
    * brings about a recovery that would never have begun by itself.
    */

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.ImmutableLists;
@@ -97,12 +98,12 @@ final class Shrinker {
   /** A short walk turns most candidates down for far less than listing their continuations. */
   private void judge(World world, List<Step> steps, boolean loosely) {
     List<Condition> named =
-        checkSession.check.finishes().stream()
+        checkSession.check.allFinishes().stream()
             .filter(done -> done.name().equals(best.violation.promise()))
             .toList();
     work += STEPS_TO_SEE_IT_FINISH;
     for (Condition done :
-        new FaultFreeRun(world, new SplittableRandom(0))
+        new FaultFreeRun(world, named.isEmpty() ? Outage.NONE : named.getFirst().outage(), new SplittableRandom(0))
             .unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
       World again = checkSession.newWorld(false, checkSession.isModelTooLarge());
       follow(again, steps, loosely);

@@ -53,7 +53,11 @@ public final class AddressOwner {
     return binding;
   }
 
-  boolean isShared() {
+  public boolean hasRules() {
+return !binding.rules().isEmpty();
+}
+
+public boolean isShared() {
     return root != null && !binding.shared().isEmpty();
   }
 

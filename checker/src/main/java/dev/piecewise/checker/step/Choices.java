@@ -7,12 +7,17 @@ import java.util.SplittableRandom;
 
 /** Answers a handler's choices, and remembers them. */
 public final class Choices {
-  private final List<Integer> script;
+  private static final int SHORTAGE_ONE_IN = 6;
+
+private final List<Integer> script;
   private final SplittableRandom random;
   private final List<Integer> made = new ArrayList<>();
   private final List<Integer> bounds = new ArrayList<>();
 
-  private Choices(List<Integer> script, SplittableRandom random) {
+  private boolean calm;
+private boolean diskHung;
+
+private Choices(List<Integer> script, SplittableRandom random) {
     this.script = script;
     this.random = random;
   }
@@ -26,7 +31,33 @@ public final class Choices {
     return new Choices(List.of(), random);
   }
 
-  public int choose(int bound) {
+  /** Random, but there is no fault except for a disk that hangs throughout. */
+public static Choices calm(SplittableRandom random, boolean diskHung) {
+  Choices choices = random(random);
+  choices.calm = true;
+  choices.diskHung = diskHung;
+  return choices;
+}
+
+boolean lacksRoom() {
+  return chooseFault(false);
+}
+
+boolean isDiskHung() {
+  return chooseFault(diskHung);
+}
+
+private boolean chooseFault(boolean whenCalm) {
+  if (random == null) {
+    return choose(2) == 1;
+  }
+  boolean fault = calm ? whenCalm : random.nextInt(SHORTAGE_ONE_IN) == 0;
+  made.add(fault ? 1 : 0);
+  bounds.add(2);
+  return fault;
+}
+
+public int choose(int bound) {
     if (bound < 1) {
       throw new IllegalArgumentException("there is nothing to choose from");
     } else if (bound == 1) {

@@ -68,7 +68,13 @@ public final class ClosedSystem {
       throw new CompositionError(
           "The check %s has more than 30 monitors. Merge some.", check.name());
     }
-    List<PrimitivePiece> parts = composition.parts();
+    if (!check.finishesDespite().isEmpty() && (check.patience().isEmpty() || !check.search().samples())) {
+  throw new CompositionError("The check %s must finish despite an outage. Give it a deep search and a patience.", check.name());
+}
+if (check.drawsSettings() && !check.search().samples()) {
+  throw new CompositionError("The check %s draws settings, which only a deep search does. Give it one.", check.name());
+}
+List<PrimitivePiece> parts = composition.parts();
     parts.forEach(_ -> seenBy.add(new ConcurrentHashMap<>()));
     parts.subList(0, explaining ? subject.to() : parts.size()).stream()
         .flatMap(PrimitivePiece::addresses)
@@ -95,7 +101,11 @@ public final class ClosedSystem {
     return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
   }
 
-  public String nameOf(int part) {
+  boolean mayHangDiskOf(int node) {
+  return !explaining && check.finishesDespite().stream().anyMatch(it -> it.outage().hungDisks().contains(node));
+}
+
+public String nameOf(int part) {
     return composition.parts().get(part).name();
   }
 

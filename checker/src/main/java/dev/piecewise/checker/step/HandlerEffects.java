@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.machine.Disk;
 import dev.piecewise.checker.HandlerListener;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +14,11 @@ public final class HandlerEffects implements HandlerListener.Effects {
   /** What the machine was reminded of, or null. */
   public Object reminder;
 
-  public final List<Emission> emissions = new ArrayList<>();
+  /** The message that it took, or null. */
+public Object received;
+
+public final List<List<Disk.Change>> writes = new ArrayList<>(0);
+public final List<Emission> emissions = new ArrayList<>();
   public final List<Timer> timers = new ArrayList<>(0);
   public final List<String> marks = new ArrayList<>(0);
 

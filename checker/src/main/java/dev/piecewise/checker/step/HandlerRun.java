@@ -23,7 +23,9 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   /** A handler that calls its context more often than this is taken to be in an endless loop. */
   private static final int MOST_EFFECTS = 100_000;
 
-  private final ClosedSystem closedSystem;
+  private static final List<Long> SHARES = List.of(64L, 1024L, Long.MAX_VALUE);
+
+private final ClosedSystem closedSystem;
   private final AddressOwner home;
   private final MachineState machineState;
   private final StepInput stepInput;
@@ -32,7 +34,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   private final Class<?> machineClass;
   private final HandlerEffects handlerEffects = new HandlerEffects();
   private Ref<?> self;
-  private Object received;
+  
   private boolean stopping;
   private int effects;
 
@@ -95,7 +97,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
         .handled(
             closedSystem.composition.parts().get(home.part()),
             handlerRun.machineClass,
-            handlerRun.received,
+            handlerRun.handlerEffects.received,
             handlerRun.handlerEffects);
     return handlerRun.handlerEffects;
   }
@@ -118,7 +120,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
               .get(act)
               .accept(this);
       case StepInput.BackUp _ -> machineState.storage().backUp();
-      case StepInput.Lose _, StepInput.CrashNode _ ->
+      case StepInput.Lose _, StepInput.CrashNode _, StepInput.DrawSettings _ ->
           throw new AssertionError(stepInput + " runs no handler");
     }
   }
@@ -129,7 +131,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   }
 
   private void receive(InFlightMessage inFlightMessage) {
-    received = inFlightMessage.message();
+    handlerEffects.received = inFlightMessage.message();
     if (home.isShared()) {
       self = inFlightMessage.to();
     }
@@ -320,6 +322,21 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
   }
 
   @Override
+public boolean tryToReserve(String pool, long bytes) {
+  return !machineState.isShortOfMemory() || !choices.lacksRoom();
+}
+
+@Override
+public long evenShareOf(String pool) {
+  return machineState.isShortOfMemory() ? machineState.draw.oneOf(pool, SHARES) : Long.MAX_VALUE;
+}
+
+@Override
+public boolean isDiskHung() {
+  return closedSystem.mayHangDiskOf(self.node()) && choices.isDiskHung();
+}
+
+@Override
   public void mark(String name) {
     count();
     handlerEffects.marks.add(name);
@@ -346,7 +363,8 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     copy.forEach(
         change -> requireValue(change instanceof Put put ? put.value() : change, "stores"));
     machineState.storage().write(copy);
-    note("write ", copy);
+    handlerEffects.writes.add(copy);
+note("write ", copy);
   }
 
   @Override

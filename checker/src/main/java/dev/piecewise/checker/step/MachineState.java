@@ -1,5 +1,8 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.module.PrimitivePiece;
+import java.util.function.Function;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.value.CannotCopy;
@@ -38,7 +41,10 @@ public final class MachineState {
   boolean awaitsStart;
   final List<Armed> armed = new ArrayList<>();
 
-  /** Null until it is used. */
+  /** Null unless the machine is built from drawn settings. */
+Draw draw;
+
+/** Null until it is used. */
   private SimulatedDisk simulatedDisk;
 
   /** Rises only after a life in which it was looked at, so that other lives compare equal. */
@@ -49,7 +55,13 @@ public final class MachineState {
 
   /** As it is before the first step. */
   public static MachineState initial(ClosedSystem closedSystem, AddressOwner home) {
-    var machineState = new MachineState();
+    return initial(closedSystem, home, null);
+}
+
+/** The same in a run that has drawn its settings, unless the draw is null. */
+public static MachineState initial(ClosedSystem closedSystem, AddressOwner home, Draw draw) {
+var machineState = new MachineState();
+machineState.draw = home.binding().drawn().isPresent() ? draw : null;
     if (home.root != null) {
       machineState.simulatedDisk = new SimulatedDisk(home.root.disk());
       if (home.root.boots()) {
@@ -74,7 +86,7 @@ public final class MachineState {
     if (machine != null) {
       return;
     }
-    Supplier<Machine<?>> factory = () -> home.binding().factory().apply(home.address());
+    Supplier<Machine<?>> factory = () -> factoryOf(home.binding()).apply(home.address());
     var userCallback =
         new UserCallback(
             () -> "the factory of " + home.address().face(),
@@ -92,7 +104,24 @@ public final class MachineState {
     awaitsStart = OVERRIDES_START.get(machine.getClass());
   }
 
-  private static void requireUnshared(Object one, Object another, String piece) {
+  private Function<Ref<?>, ? extends Machine<?>> factoryOf(PrimitivePiece.Binding binding) {
+  return draw == null ? binding.factory() : binding.drawn().orElseThrow().apply(draw).factory();
+}
+
+boolean isShortOfMemory() {
+  return draw != null && draw.number() % 2 == 1;
+}
+
+boolean willBeReminded() {
+  for (Armed each : armed) {
+    if (each.urgency != StepInput.Urgency.SUSPICION) {
+      return true;
+    }
+  }
+  return simulatedDisk != null && simulatedDisk.isSyncing();
+}
+
+private static void requireUnshared(Object one, Object another, String piece) {
     Class<?> shared = ObjectSnapshot.sharedPart(one, another);
     if (shared != null) {
       throw new ViolationFound(

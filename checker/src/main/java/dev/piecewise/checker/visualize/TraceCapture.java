@@ -114,7 +114,8 @@ final class TraceCapture {
             .boxed()
             .toList();
       }
-      default -> List.of(laneOf(stepInput.machine()));
+      case StepInput.DrawSettings _ -> IntStream.range(0, homes.size()).boxed().toList();
+default -> List.of(laneOf(stepInput.machine()));
     };
   }
 
@@ -173,7 +174,7 @@ final class TraceCapture {
       case StepInput.Start _ -> "starts";
       case StepInput.Synced _ -> "synced";
       case StepInput.BackUp _ -> "its disk is copied";
-      case StepInput.CrashNode _ -> stepInput.toString();
+      case StepInput.CrashNode _, StepInput.DrawSettings _ -> stepInput.toString();
       case StepInput.Deliver _, StepInput.Remind _ -> stepInput.kind();
     };
   }

@@ -19,7 +19,7 @@ public final class StepHistory {
     this.length = length;
   }
 
-  StepHistory then(Step step) {
+  public StepHistory then(Step step) {
     return new StepHistory(this, step, length + 1);
   }
 

@@ -1,5 +1,9 @@
 package dev.piecewise.checker.world;
 
+import dev.piecewise.checker.value.CannotCopy;
+import dev.piecewise.checker.step.RuledStep;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
@@ -45,11 +49,16 @@ import java.util.stream.Stream;
 public final class World extends StateView {
   private static final int NO_NODE = Integer.MIN_VALUE;
 
-  private static final class Resident {
+  
+
+private static final class Resident {
     final AddressOwner home;
     MachineState machineState;
     final List<EnabledStep> own = new ArrayList<>();
     int lastQuestion;
+
+/** Those of the running machine. Null until its first step. */
+List<StepRules> rules;
 
     /** How each of its timers was last set. No state depends on that. */
     final Map<Object, HandlerEffects.Timer> timers = new HashMap<>();
@@ -69,6 +78,11 @@ public final class World extends StateView {
   private final int[] spent = new int[Limit.values().length];
   private final List<ObservedEvent> unobserved = new ArrayList<>();
   private Monitors monitors;
+
+/** Null unless the first step drew the settings. */
+private Draw draw;
+
+
   private RefinementState refinementState;
   private StepHistory stepHistory = StepHistory.EMPTY;
   private HandlerEffects handlerEffects;
@@ -104,7 +118,7 @@ public final class World extends StateView {
     }
   }
 
-  private World(World original, List<ObjectSnapshot> locals, ObjectSnapshot frozenMonitors) {
+  private World(World original, List<ObjectSnapshot> locals, ObjectSnapshot frozenMonitors, ObjectSnapshot frozenRules) {
     super(original.closedSystem);
     audited = false;
     inFlight = new InFlight(original.inFlight);
@@ -113,12 +127,16 @@ public final class World extends StateView {
     System.arraycopy(original.spent, 0, spent, 0, spent.length);
     monitors = (Monitors) frozenMonitors.thaw();
     refinementState = original.refinementState;
+draw = original.draw;
+@SuppressWarnings("unchecked") // As copies() froze it.
+var rules = (List<List<StepRules>>) frozenRules.thaw();
     stepHistory = original.stepHistory;
     SearchWorker.whereabouts(this::stepsEndingIn);
     for (Resident theirs : original.residents) {
       var resident = new Resident(theirs.home, (MachineState) locals.get(residents.size()).thaw());
       resident.timers.putAll(theirs.timers);
       resident.lastQuestion = theirs.lastQuestion;
+resident.rules = rules.get(residents.size());
       byHome.put(resident.home, resident);
       residents.add(resident);
       changed(resident);
@@ -130,8 +148,19 @@ public final class World extends StateView {
     List<ObjectSnapshot> locals =
         residents.stream().map(each -> each.machineState.freeze(closedSystem, each.home)).toList();
     ObjectSnapshot frozenMonitors = monitors.freeze(closedSystem);
-    return () -> new World(this, locals, frozenMonitors);
+    ObjectSnapshot frozenRules = freezeRules();
+return () -> new World(this, locals, frozenMonitors, frozenRules);
+}
+
+private ObjectSnapshot freezeRules() {
+  var rules = new ArrayList<List<StepRules>>();
+  residents.forEach(each -> rules.add(each.rules));
+  try {
+    return ObjectSnapshot.of(rules);
+  } catch (CannotCopy e) {
+    throw ViolationFound.thrown(e, "a step rule", closedSystem.subjectName());
   }
+}
 
   private List<Step> stepsEndingIn(Step step) {
     Step last =
@@ -248,6 +277,9 @@ public final class World extends StateView {
       var ready = new ArrayList<EnabledStep>();
       ready(ready);
       ready.forEach(each -> inputs.add(each.stepInput));
+if (closedSystem.check.drawsSettings() && stepHistory.length() == 0) {
+  inputs.add(new StepInput.DrawSettings());
+}
       if (closedSystem.check.faults().network() == Faults.Network.LOSSY) {
         ready.stream()
             .filter(EnabledStep::isRemoteMessage)
@@ -318,6 +350,7 @@ public final class World extends StateView {
       switch (stepInput) {
         case StepInput.Lose _ -> inFlight.consume(message);
         case StepInput.CrashNode crash -> crash(crash, choices);
+case StepInput.DrawSettings _ -> drawSettings(choices);
         default -> handle(stepInput, message, choices);
       }
       int made = handlerEffects == null ? Step.WHOLE : cutAt(cut);
@@ -343,7 +376,15 @@ public final class World extends StateView {
     }
   }
 
-  private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
+  private void drawSettings(Choices choices) {
+  draw = new Draw(choices.choose(StepInput.DrawSettings.DRAWS));
+  for (Resident resident : residents) {
+    resident.machineState = MachineState.initial(closedSystem, resident.home, draw);
+    changed(resident);
+  }
+}
+
+private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
     Resident resident =
         resident(message != null ? message.target.home : closedSystem.route(stepInput.machine()));
     if (message != null) {
@@ -356,7 +397,8 @@ public final class World extends StateView {
         }
       }
     }
-    if (audited) {
+    boolean runsHandler = resident.machineState.machine() != null && !(stepInput instanceof StepInput.BackUp);
+if (audited) {
       DeterminismCheck determinismCheck =
           DeterminismCheck.run(
               closedSystem,
@@ -376,8 +418,12 @@ public final class World extends StateView {
       resident.lastQuestion = DeliveredMessage.questionOf(asked);
     }
     handlerEffects.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
-    changed(resident);
-  }
+if (runsHandler && closedSystem.check.appliesStepRules() && resident.home.hasRules()) {
+  var step = new RuledStep(closedSystem, resident.home, resident.machineState, stepInput, handlerEffects);
+  resident.rules = step.holdTo(resident.rules);
+}
+changed(resident);
+}
 
   private int cutAt(int wanted) {
     if (wanted == Step.WHOLE || wanted >= handlerEffects.emissions.size()) {
@@ -417,7 +463,8 @@ public final class World extends StateView {
             .toList();
     for (Resident victim : victims) {
       victim.machineState.crash(closedSystem, victim.home, crash, choices);
-      changed(victim);
+      victim.rules = null;
+changed(victim);
     }
     see(ObservedEvent.of(crash));
   }
@@ -445,7 +492,7 @@ public final class World extends StateView {
   private Resident resident(AddressOwner home) {
     Resident resident = byHome.get(home);
     if (resident == null) {
-      resident = new Resident(home, MachineState.initial(closedSystem, home));
+      resident = new Resident(home, MachineState.initial(closedSystem, home, draw));
       byHome.put(home, resident);
       residents.add(resident);
     }

@@ -1,5 +1,6 @@
 package dev.piecewise.cli.bugs;
 
+import dev.piecewise.checker.Violation;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.piecewise.checker.Replay;
@@ -129,7 +130,11 @@ final class Refresh {
   /** The trace of the first search that breaks the promise, or any promise if none is named. */
   private Optional<Path> search(Overlay planted, List<String> checks, Optional<String> promise)
       throws IOException, InterruptedException {
-    var search = new Trial.Search(checks, effort.time, effort.threads);
+    var arguments = new ArrayList<>(checks);
+if (promise.isPresent() && !Violation.isOfRule(promise.get())) {
+  arguments.add("--no-step-rules");
+}
+var search = new Trial.Search(arguments, effort.time, effort.threads);
     var others = new ArrayList<String>();
     SEARCHING.acquire();
     try {

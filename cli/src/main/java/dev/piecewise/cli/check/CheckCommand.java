@@ -121,7 +121,14 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   @Option(names = "--no-diagnosis", description = "Do not try violations on real neighbours.")
   private boolean noDiagnosis;
 
-  @Option(names = "--list", description = "List the checks instead of running them.")
+  /**
+ * Lets a run go on past a wrong step, to the promise that it breaks in the end. It is off since that
+ * takes far longer to find. Turn it on to see what harm a broken rule does. See journal/step-rules.md.
+ */
+@Option(names = "--no-step-rules", description = "Do not hold machines to their step rules.")
+private boolean noStepRules;
+
+@Option(names = "--list", description = "List the checks instead of running them.")
   private boolean list;
 
   @Option(
@@ -321,7 +328,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     }
     List<Result> fresh = runAll(unknown);
     cachedVerdicts.learn(
-        unknown, fresh, calledOff ? Optional.empty() : Optional.of(effortOf(unknown)));
+        unknown, fresh, calledOff || noStepRules ? Optional.empty() : Optional.of(effortOf(unknown)));
     fresh.forEach(result -> results.put(result.check().name(), result));
     return selected.stream().map(entry -> results.get(entry.check().name())).toList();
   }
@@ -374,8 +381,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
 
   private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
     Check check = entry.check();
-    return new TimeSlicedRunner.Item(
-        check,
+    return new TimeSlicedRunner.Item(noStepRules ? check.withoutStepRules() : check,
         options()
             .suite(entry.suite())
             .progress(line -> progressDisplay.update(check.name(), line)));

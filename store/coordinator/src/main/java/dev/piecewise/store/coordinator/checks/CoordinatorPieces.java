@@ -1,5 +1,6 @@
 package dev.piecewise.store.coordinator.checks;
 
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -114,11 +115,15 @@ public final class CoordinatorPieces {
   static Piece withDepartures(
       List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
     return Piece.real("coordinator")
-        .bind(Coordinator.blueprint(map, coordinatorSettings))
+        .bind(Coordinator.blueprint(map, coordinatorSettings)).obeying(CoordinatorRules::new).drawnAs(draw -> Coordinator.blueprint(map, drawn(draw, coordinatorSettings)))
         .start(addresses.toArray(Ref<?>[]::new));
   }
 
-  /** What a model stands for: coordinators on models of two shards, with the same keys. */
+  private static CoordinatorSettings drawn(Draw draw, CoordinatorSettings declared) {
+  return draw.mixOf(List.of(declared, HASTY, EAGER, CoordinatorSettings.production()));
+}
+
+/** What a model stands for: coordinators on models of two shards, with the same keys. */
   static Piece standingFor(StoreModel model, List<Ref<?>> addresses) {
     ShardMap map = ShardMap.even(List.of(List.of(100, 101, 102), List.of(103, 104, 105)));
     return real(addresses.stream().map(it -> it.as(Store.COORDINATOR)).toList(), map, HASTY)

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -129,7 +130,11 @@ public final class ParticipantPieces {
   public static Piece unstarted(
       ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
     return Piece.real("participant")
-        .bind(Participant.blueprint(founding, participantSettings, fetcher));
+        .bind(Participant.blueprint(founding, participantSettings, fetcher)).obeying(ParticipantRules::new).drawnAs(draw -> Participant.blueprint(founding, drawn(draw, participantSettings), fetcher));
+}
+
+private static ParticipantSettings drawn(Draw draw, ParticipantSettings declared) {
+  return draw.mixOf(List.of(declared, PLAIN, TIGHT, FRUGAL, ParticipantSettings.production(Duration.ofHours(1))));
   }
 
   public static Piece fetchers(List<Integer> nodes, String name) {

@@ -33,7 +33,10 @@ public final class RaftPieces {
   static final ReplicationSettings GATHERING =
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
-  /** The checker copies no folder, so every disk stays in one place. */
+  /** Messages are limited by their size, and a few entries are kept for a follower that lags. */
+private static final ReplicationSettings RETAINING = TINY.with(new Batching(1, 100, 1, Log.PACE, Log.PACE_BYTES, 1)).with(new Retention(2, 128, 512, 2));
+
+/** The checker copies no folder, so every disk stays in one place. */
   private static final long PLACE = 0;
 
   private RaftPieces() {}
@@ -44,7 +47,7 @@ public final class RaftPieces {
 
   /** The replicas of any log. None is started. */
   public static Piece unstarted(ReplicationSettings settings) {
-    return Piece.real("replication").bind(blueprint(settings));
+    return Piece.real("replication").bind(blueprint(settings)).obeying(ReplicaRules::new).drawnAs(draw -> blueprint(draw.mixOf(List.of(settings, GATHERING, RETAINING, ReplicationSettings.standard()))));
   }
 
   /** Replicas with a stand-in for placement at each. Only their clients can see them. */

@@ -84,7 +84,7 @@ public final class Schedule implements BiFunction<String, Consumer<Object>, Stri
   }
 
   private static World worldOf(Check stage) {
-    ClosedSystem closedSystem = ClosedSystem.of(stage);
+    ClosedSystem closedSystem = ClosedSystem.of(stage.withoutStepRules());
     var resourceLimits = new ResourceLimits(Options.standard());
     return new World(
         closedSystem,

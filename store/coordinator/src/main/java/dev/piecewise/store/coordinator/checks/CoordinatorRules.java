@@ -1,0 +1,248 @@
+package dev.piecewise.store.coordinator.checks;
+
+import java.util.Comparator;
+import java.util.ArrayList;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.machine.Bytes;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import java.util.Optional;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.stream.Stream;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.checker.rules.Transition;
+import java.util.TreeMap;
+import dev.piecewise.store.contracts.shard.Vote;
+/**
+ * The rules of the commit protocol for each step of one coordinator, from its messages alone. No
+ * message says which request an attempt serves, so the two are matched by their operations.
+ */
+final class CoordinatorRules implements StepRules {
+  /** What a request asks or an attempt does, however it is cut into parts. */
+  private record Work(Optional<Bytes> id, List<Op> opsByKey) {
+    static Work of(Optional<Bytes> id, Stream<Op> ops) {
+      return new Work(
+          id, ops.sorted(Comparator.comparing(Op::key)).toList());
+    }
+
+    /** Null unless the command is a transaction. */
+    static Work of(Command command) {
+      return switch (command) {
+        case Command.Run run -> of(Optional.empty(), run.ops().stream());
+        case Command.Batch batch -> of(Optional.empty(), batch.ops().stream());
+        case Command.RunOnce once -> of(Optional.of(once.id()), once.ops().stream());
+        default -> null;
+      };
+    }
+
+    boolean mayWrite() {
+      return id.isPresent()
+          || opsByKey.stream().anyMatch(OpEvaluator::mayWrite);
+    }
+  }
+
+  private record Tag(Ref<?> client, long number) {}
+
+  /** The attempts before {@code firstAttempt} began before the request came. */
+  private record Open(Work work, int firstAttempt) {}
+
+  private static final class Attempt {
+    final List<Integer> slots;
+    final boolean isRead;
+    final Map<Integer, Subtransaction> parts = new TreeMap<>();
+
+    /** The first that was heard of each part. */
+    final Map<Integer, Shard.Voted> votes = new TreeMap<>();
+
+    /** Null until every part has been sent. */
+    Work work;
+
+    Attempt(List<Integer> slots, boolean isRead) {
+      this.slots = slots;
+      this.isRead = isRead;
+    }
+
+    long count(Class<? extends Vote> kind) {
+      return votes.values().stream().filter(it -> kind.isInstance(it.vote())).count();
+    }
+
+    boolean mayTakeEffect() {
+      return !isRead && count(Vote.Yes.class) == votes.size() && (work == null || work.mayWrite());
+    }
+  }
+
+  private final Map<Tag, Open> open = new HashMap<>();
+  private final Map<AttemptId, Attempt> byId = new HashMap<>();
+  private final List<Attempt> attempts = new ArrayList<>();
+
+  /** Once for each request that is open, or whose answer lets it take effect. */
+  private final List<Work> permitted = new ArrayList<>();
+
+  private long sealedBelow;
+
+  /** A flush makes up transactions of its own. */
+  private boolean flushes;
+
+  @Override
+  public void check(Transition step) {
+    note(step.received());
+    step.forEachSent(
+        (to, message) -> {
+          switch (message) {
+            case Shard.Prepare it -> checkPart(step, it.attempt(), it.slots(), it.part(), false);
+            case Shard.Read it -> checkRead(step, it);
+            case Shard.Expire it -> checkRead(step, it.lookup());
+            case Shard.Decide it -> checkDecision(step, it);
+            case Store.Reply it -> checkReply(step, open.remove(new Tag(to, it.tag())), it);
+            default -> {}
+          }
+        });
+    step.require(open.isEmpty() || step.willBeReminded(), "a timer runs while a request is open");
+  }
+
+  private void note(Object input) {
+    switch (input) {
+      case Store.Request request -> {
+        Work work = Work.of(request.command());
+        open.put(new Tag(request.client(), request.tag()), new Open(work, attempts.size()));
+        if (work != null) {
+          permitted.add(work);
+        }
+        flushes |= request.command() instanceof Command.Flush;
+      }
+      case Shard.Voted voted when byId.containsKey(voted.attempt()) ->
+          byId.get(voted.attempt()).votes.putIfAbsent(voted.slot(), voted);
+      case Shard.Sealed sealed -> sealedBelow = Math.max(sealedBelow, sealed.below());
+      case null, default -> {}
+    }
+  }
+
+  /** The reads by which a batch checks its quorums share a name. */
+  private void checkRead(Transition step, Shard.Read read) {
+    if (!byId.containsKey(read.attempt())) {
+      checkPart(step, read.attempt(), List.of(read.part().slot()), read.part(), true);
+    }
+  }
+
+  private void checkPart(
+      Transition step, AttemptId id, List<Integer> slots, Subtransaction part, boolean isRead) {
+    if (!byId.containsKey(id)) {
+      step.require(id.stamp() >= sealedBelow, "a new attempt is stamped above every seal", id);
+      attempts.add(new Attempt(slots, isRead));
+      byId.put(id, attempts.getLast());
+    }
+    Attempt attempt = byId.get(id);
+    step.require(
+        attempt.isRead == isRead
+            && attempt.slots.equals(slots)
+            && slots.contains(part.slot())
+            && attempt.parts.computeIfAbsent(part.slot(), _ -> part).equals(part),
+        "every request of an attempt names the same parts",
+        id,
+        part);
+    if (attempt.work == null && attempt.parts.size() == slots.size()) {
+      Collection<Subtransaction> parts = attempt.parts.values();
+      attempt.work =
+          Work.of(
+              parts.stream()
+                  .flatMap(it -> it.claim().stream())
+                  .map(Subtransaction.IdClaim::id)
+                  .findFirst(),
+              parts.stream().flatMap(it -> it.ops().stream()));
+      requirePermitted(
+          step,
+          attempt.work,
+          "an attempt begins only for a whole request, once its last attempt is sure to abort");
+    }
+  }
+
+  private void requirePermitted(Transition step, Work work, String rule) {
+    // A claim with no operations only records a decline.
+    if (!flushes && !work.opsByKey().isEmpty()) {
+      long live = attempts.stream().filter(it -> work.equals(it.work) && it.mayTakeEffect()).count();
+      step.require(live <= Collections.frequency(permitted, work), rule, work);
+    }
+  }
+
+  private void checkDecision(Transition step, Shard.Decide decide) {
+    Attempt attempt = byId.get(decide.attempt());
+    step.require(
+        attempt != null
+            && (decide.commit()
+                ? attempt.count(Vote.Yes.class) == attempt.slots.size()
+                : !attempt.mayTakeEffect()),
+        "an attempt commits exactly if every vote is yes",
+        decide);
+    step.require(
+        (attempt.work != null && !attempt.work.mayWrite())
+            || attempt.votes.values().stream()
+                .allMatch(it -> it.position().isImpliedBy(decide.dependencies())),
+        "a decision that may write has the position of each vote that was heard",
+        decide);
+  }
+
+  private void checkReply(Transition step, Open request, Store.Reply reply) {
+    step.require(request != null, "a request is answered once", reply);
+    Work work = request.work();
+    if (work == null) {
+      return;
+    }
+    List<Attempt> since = attempts.subList(request.firstAttempt(), attempts.size());
+    switch (reply.answer()) {
+      case CommandResult.Committed _ ->
+          step.require(
+              since.stream().anyMatch(it -> shows(it, work, RecordedOutcome.COMMITTED)),
+              "a commit is answered only after a yes from every part, or from the id's record",
+              work);
+      case CommandResult.Declined declined ->
+          step.require(
+              since.stream().anyMatch(it -> shows(it, work, declined.index())),
+              "a decline is answered only after every vote, and with an id once it is on record",
+              work);
+      case CommandResult.TryAgain _, CommandResult.TooFar _ -> {
+        permitted.remove(work);
+        requirePermitted(step, work, "a request is refused only if no attempt of it can commit");
+      }
+      default -> {}
+    }
+  }
+
+  /** Whether the votes on an attempt show that some work has committed, or was declined. */
+  private static boolean shows(Attempt attempt, Work work, int declinedAt) {
+    if (attempt.work == null || !attempt.work.id().equals(work.id())) {
+      return false;
+    }
+    boolean commit = declinedAt == RecordedOutcome.COMMITTED;
+    long yes = attempt.count(Vote.Yes.class);
+    if (work.id().isEmpty()) {
+      // Reads that are too large together are declined by the coordinator.
+      return attempt.work.equals(work)
+          && yes + (commit ? 0 : attempt.count(Vote.Declined.class)) == attempt.slots.size();
+    }
+    boolean recorded =
+        !attempt.isRead
+            && yes == attempt.slots.size()
+            && (!commit || attempt.work.equals(work))
+            && attempt.parts.values().stream()
+                .flatMap(it -> it.claim().stream())
+                .anyMatch(it -> it.outcome().declinedAt() == declinedAt);
+    return recorded
+        || attempt.votes.values().stream()
+            .anyMatch(
+                it ->
+                    it.vote() instanceof Vote.Known known
+                        && known.outcome().declinedAt() == declinedAt);
+  }
+}

@@ -1,0 +1,245 @@
+package dev.piecewise.store.participant.checks;
+
+import java.util.ArrayList;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.LeadershipStart;
+import java.util.List;
+import dev.piecewise.store.contracts.log.LogDependency;
+import java.util.Map;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import java.util.Optional;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import java.util.function.Predicate;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.ShardRow;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.SlotWatermarks;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.contracts.ops.TransactionIds;
+import dev.piecewise.checker.rules.Transition;
+import java.util.TreeMap;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.Vote;
+/** What each write of a leader may change, and what it must: part of {@link ParticipantRules}. */
+final class WriteRules {
+  private final int shard;
+  private final KnownRows rows;
+  private final DecisionEvidence evidence;
+  private final List<LogDependency> dependencies;
+
+  /** Up to which stamp the other shards have called their slots settled. */
+  private final SlotWatermarks settled = new SlotWatermarks();
+
+  /** What it serves now, and what it served at first, which may be more. Null until it serves. */
+  private SlotRange served;
+
+  private SlotRange firstServed;
+
+  WriteRules(LeadershipStart start, KnownRows rows, DecisionEvidence evidence) {
+    shard = start.position().shard();
+    dependencies = new ArrayList<>(start.dependencies());
+    this.rows = rows;
+    this.evidence = evidence;
+  }
+
+  void note(Object input, Optional<SlotRange> slots) {
+    served = slots.orElse(null);
+    firstServed = firstServed == null ? served : firstServed;
+    if (input instanceof PeerShard.Settled news) {
+      settled.raise(news.slots(), news.below());
+    }
+  }
+
+  void check(Transition step, Table.Write write) {
+    var before = new TreeMap<>(rows.latest);
+    rows.send(write);
+    dependencies.addAll(write.dependencies());
+    // Until then it may be a child, which writes whatever its parent sends.
+    if (served == null) {
+      return;
+    }
+    var mayCommit = new ArrayList<Subtransaction>();
+    List<ShardRow.Prepared> holders = KnownRows.all(rows.latest, ShardRow.Prepared.class);
+    for (ShardRow.Prepared held : KnownRows.all(before, ShardRow.Prepared.class)) {
+      if (!holders.contains(held)) {
+        checkDecision(step, held, before, mayCommit);
+      }
+    }
+    for (Disk.Change change : write.changes()) {
+      if (change instanceof Disk.Put put && KnownRows.voteIn(put.value()) != null) {
+        checkVote(step, put, before, holders, mayCommit);
+      }
+    }
+    for (Disk.Change change : write.changes()) {
+      switch (change) {
+        case Disk.Put put -> checkPut(step, put, before.get(put.key()), mayCommit);
+        case Disk.Delete delete -> checkDeletion(step, delete.key(), before.get(delete.key()));
+        case Disk.DeleteRange _ -> {}
+      }
+    }
+    checkWatermarks(step, KnownRows.watermarks(before), holders);
+    IsolationRules.check(step, holders, rows.latest, served);
+  }
+
+  private void checkDecision(
+      Transition step,
+      ShardRow.Prepared held,
+      Map<Bytes, Object> before,
+      List<Subtransaction> mayCommit) {
+    boolean commit = evidence.allows(held, true, _ -> true);
+    boolean abort = evidence.allows(held, false, _ -> true);
+    step.require(
+        commit || abort, "keys are held until a decision or the other votes are heard", held);
+    Predicate<LogDependency> cited = it -> it.shard() == shard || it.isImpliedBy(dependencies);
+    step.require(
+        evidence.allows(held, true, cited) || evidence.allows(held, false, cited),
+        "a decision is written with the positions of the votes that it follows from",
+        held.attempt());
+    if (commit && KnownRows.voteIn(before.get(RowKeys.vote(held.attempt()))) instanceof Vote.Yes) {
+      mayCommit.add(held.part());
+      if (!abort) {
+        held.part().within(served).ifPresent(part -> requireApplied(step, part, before));
+      }
+    }
+  }
+
+  private void requireApplied(Transition step, Subtransaction part, Map<Bytes, Object> before) {
+    for (Op op : part.ops()) {
+      if (op instanceof Op.Set || op instanceof Op.Add || op instanceof Op.Increment) {
+        VersionedValue cell = IsolationRules.cellOf(op.key(), rows.latest);
+        step.require(
+            cell == null
+                ? part.ops().contains(new Op.Delete(op.key()))
+                : !cell.equals(IsolationRules.cellOf(op.key(), before)),
+            "the write that releases a committed attempt's keys applies it",
+            op);
+      }
+    }
+    part.claim()
+        .ifPresent(
+            claim ->
+                step.require(
+                    rows.latest.containsKey(RowKeys.id(claim.id())),
+                    "the write that releases a committed attempt's id records its outcome",
+                    claim));
+  }
+
+  private void checkVote(
+      Transition step,
+      Disk.Put put,
+      Map<Bytes, Object> before,
+      List<ShardRow.Prepared> holders,
+      List<Subtransaction> mayCommit) {
+    AttemptId attempt = RowKeys.attemptIn(put.key());
+    Vote vote = KnownRows.voteIn(put.value());
+    Vote earlier = KnownRows.voteIn(before.get(put.key()));
+    if (earlier != null) {
+      step.require(
+          PeerShard.VoteKind.of(earlier) == PeerShard.VoteKind.of(vote),
+          "a logged vote never changes",
+          attempt,
+          earlier,
+          vote);
+      return;
+    }
+    step.require(
+        attempt.stamp() >= KnownRows.watermarks(before).sealedBelow()
+            && attempt.stamp() < KnownRows.watermarks(rows.latest).votedBelow(),
+        "a new vote lies between the seal and the watermark of votes",
+        attempt);
+    // It has one part, or was decided before its vote was written.
+    if (vote instanceof Vote.Yes && holders.stream().noneMatch(it -> it.attempt().equals(attempt))) {
+      evidence.partsOf(attempt).forEach(mayCommit::add);
+    }
+  }
+
+  private void checkPut(Transition step, Disk.Put put, Object old, List<Subtransaction> mayCommit) {
+    switch (put.value()) {
+      case ShardRow.Data data -> {
+        Bytes key = RowKeys.keyIn(put.key());
+        step.require(
+            mayCommit.stream()
+                .flatMap(part -> part.ops().stream())
+                .anyMatch(op -> op.key().equals(key) && OpEvaluator.mayWrite(op)),
+            "a key changes only as an attempt that writes it commits",
+            key,
+            data);
+        step.require(
+            !(old instanceof ShardRow.Data was) || was.cell().version() < data.cell().version(),
+            "a key's version rises with each write",
+            key,
+            old,
+            data);
+      }
+      case ShardRow.OutcomeRecord id ->
+          step.require(
+              old instanceof ShardRow.OutcomeRecord was
+                  ? was.outcome().equals(id.outcome())
+                  : mayCommit.stream()
+                      .flatMap(part -> part.claim().stream())
+                      .anyMatch(
+                          new Subtransaction.IdClaim(RowKeys.keyIn(put.key()), id.outcome())
+                              ::equals),
+              "an id gets its outcome once, from a claim that commits",
+              RowKeys.keyIn(put.key()),
+              id);
+      case ShardRow.Generation now when old instanceof ShardRow.Generation was ->
+          step.require(
+              now.number() >= was.number() && now.expiredBelowMillis() >= was.expiredBelowMillis(),
+              "the generation and the expired deadlines only rise",
+              was,
+              now);
+      case ShardRow.LatestMove now when old instanceof ShardRow.LatestMove was ->
+          step.require(now.epoch() >= was.epoch(), "the epoch of moves only rises", was, now);
+      case ShardRow.OwnershipRecord now when old instanceof ShardRow.OwnershipRecord was ->
+          step.require(
+              now.splitsClosed() >= was.splitsClosed()
+                  && now.copies() >= was.copies()
+                  && now.slots().last() <= was.slots().last(),
+              "a shard never reopens a split, nor takes slots back",
+              was,
+              now);
+      default -> {}
+    }
+  }
+
+  private void checkDeletion(Transition step, Bytes row, Object old) {
+    switch (old) {
+      case ShardRow.Data data ->
+          step.require(
+              !data.cell().isPresent(), "only a deleted key's row is dropped", RowKeys.keyIn(row));
+      case ShardRow.OutcomeRecord id -> {
+        long deadline = TransactionIds.deadlineOf(RowKeys.keyIn(row));
+        step.require(
+            KnownRows.all(rows.latest, ShardRow.Generation.class).stream()
+                .anyMatch(it -> deadline < it.expiredBelowMillis() && it.number() > id.generation() + 1),
+            "an id is forgotten only after a whole generation, and once its deadline has expired",
+            RowKeys.keyIn(row));
+      }
+      case null, default -> {}
+    }
+  }
+
+  private void checkWatermarks(
+      Transition step, ShardRow.Watermarks was, List<ShardRow.Prepared> holders) {
+    ShardRow.Watermarks now = KnownRows.watermarks(rows.latest);
+    step.require(
+        now.forgottenBelow() >= was.forgottenBelow()
+            && now.sealedBelow() >= Math.max(was.sealedBelow(), now.forgottenBelow())
+            && now.votedBelow() >= was.votedBelow(),
+        "watermarks only rise, and only sealed votes are forgotten",
+        was,
+        now);
+    if (now.forgottenBelow() > was.forgottenBelow()) {
+      step.require(
+          settled.leastOutside(firstServed) >= now.forgottenBelow()
+              && holders.stream().allMatch(it -> it.attempt().stamp() >= now.forgottenBelow()),
+          "votes are forgotten only once every slot has settled them",
+          now);
+    }
+  }
+}

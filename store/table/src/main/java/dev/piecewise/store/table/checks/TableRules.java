@@ -1,0 +1,154 @@
+package dev.piecewise.store.table.checks;
+
+import java.util.ArrayList;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import java.util.HashMap;
+import dev.piecewise.store.contracts.log.Log;
+import java.util.Map;
+import dev.piecewise.store.table.SnapshotTransfer;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.checker.rules.Transition;
+import java.util.TreeMap;
+/** The rules for each step of one table replica, from its messages and its disk. */
+final class TableRules implements StepRules {
+  /** The reign in which it leads, or 0. */
+  private long reign;
+
+  private long appliedInReign;
+
+  /** The highest id that it has asked the log to confirm in the reign, and that was confirmed. */
+  private long asked;
+
+  private long confirmed;
+
+  /** For each confirmation that its client wants, what had been asked of the log before. */
+  private final Map<Long, Long> askedBefore = new HashMap<>();
+
+  /** Where the chunks that it has stored in a row end, and the least of their positions. */
+  private Bytes copiedTo = Bytes.EMPTY;
+
+  private long copiedPosition;
+  private long position = -1;
+  private boolean closing;
+
+  @Override
+  public void check(Transition step) {
+    closing |= step.received() instanceof Log.Closing;
+    if (closing) {
+      step.require(
+          step.sent(Log.Closed.class).isEmpty() || step.durableDisk().isEmpty(),
+          "a table closes only once its rows are durably gone");
+      return;
+    }
+    long now = TableStates.position(step.disk());
+    long allowed = take(step);
+    step.require(
+        position < 0 || now == position || (now > position && now <= allowed),
+        "a table's position moves only by a command, a skip, or a whole copy from no earlier",
+        position,
+        now);
+    position = now;
+    step.forEachSent((_, message) -> checkSent(step, message));
+  }
+
+  /** Returns the position to which the input may take the table. */
+  private long take(Transition step) {
+    switch (step.received()) {
+      case Log.BecameLeader leader -> {
+        reign = leader.reign();
+        appliedInReign = 0;
+        asked = 0;
+        confirmed = 0;
+        askedBefore.clear();
+      }
+      case Log.BecameFollower _ -> reign = 0;
+      case Log.LeadershipConfirmed it -> confirmed = Math.max(confirmed, it.id());
+      case Table.ConfirmLeadership it when it.reign() == reign ->
+          askedBefore.put(it.number(), asked);
+      case Table.Write write -> checkProposal(step, write);
+      case Log.Apply apply -> {
+        appliedInReign++;
+        copiedTo = Bytes.EMPTY;
+        return apply.position();
+      }
+      case Log.SkipTo skip -> {
+        copiedTo = Bytes.EMPTY;
+        return skip.position();
+      }
+      case SnapshotTransfer.Chunk chunk when !step.writes().isEmpty() -> {
+        return store(step, chunk);
+      }
+      case null, default -> {}
+    }
+    return position;
+  }
+
+  private void checkProposal(Transition step, Table.Write write) {
+    for (Log.Propose proposal : step.sent(Log.Propose.class)) {
+      step.require(
+          write.reign() == reign
+              && ((Log.HasDependencies) proposal.command())
+                  .cited()
+                  .containsAll(write.dependencies()),
+          "a write is proposed only in its own reign, and with its dependencies",
+          write);
+    }
+  }
+
+  private long store(Transition step, SnapshotTransfer.Chunk chunk) {
+    boolean first = chunk.from().equals(Bytes.EMPTY);
+    step.require(
+        (first || chunk.from().equals(copiedTo)) && chunk.position() >= position,
+        "a copy takes chunks without gaps, and none from before the table's position",
+        chunk);
+    copiedTo = chunk.to();
+    copiedPosition = first ? chunk.position() : Math.min(copiedPosition, chunk.position());
+    return copiedTo.equals(Table.END) ? copiedPosition : position;
+  }
+
+  private void checkSent(Transition step, Object message) {
+    switch (message) {
+      case Log.Open open -> requireDurable(step, open.applied());
+      case Log.Checkpointed saved -> requireDurable(step, saved.position());
+      case Log.ConfirmLeadership it -> asked = it.id();
+      case Table.Written it ->
+          step.require(
+              it.reign() == reign && it.number() <= appliedInReign,
+              "a write is acknowledged only once the log has committed it",
+              it);
+      case Table.Rows it ->
+          step.require(
+              it.reign() == reign && (confirmed > 0 || appliedInReign > 0),
+              "queries are answered only once the log has shown the reign to be real",
+              it);
+      case Table.LeadershipConfirmed it ->
+          step.require(
+              it.reign() == reign
+                  && confirmed > askedBefore.getOrDefault(it.number(), Long.MAX_VALUE),
+              "leadership is confirmed only by an answer that the log has given since the request",
+              it);
+      case SnapshotTransfer.Chunk chunk -> checkChunk(step, chunk);
+      default -> {}
+    }
+  }
+
+  private static void requireDurable(Transition step, long claimed) {
+    step.require(
+        claimed <= TableStates.position(step.durableDisk()),
+        "the log hears only of durable positions",
+        claimed);
+  }
+
+  private void checkChunk(Transition step, SnapshotTransfer.Chunk chunk) {
+    var rows = new ArrayList<Disk.Row>();
+    new TreeMap<>(step.disk())
+        .subMap(chunk.from(), chunk.to())
+        .forEach((key, value) -> rows.add(new Disk.Row(key, value)));
+    step.require(
+        chunk.position() == position && chunk.rows().equals(rows),
+        "a chunk has every row of its range, and the table's position",
+        chunk);
+  }
+}
