@@ -102,8 +102,7 @@ public interface Context {
 
   /**
    * Asks for more of a pool of memory that the machines of a node share. What is granted counts
-   * until the next {@link #nowHolds}. The checker always grants it, so treat a refusal exactly as
-   * you treat a limit of your own, which a check can make small.
+   * until the next {@link #nowHolds}. The checker refuses it only in runs that draw their settings.
    */
   default boolean tryToReserve(String pool, long bytes) {
     return true;
@@ -113,16 +112,14 @@ public interface Context {
   default void nowHolds(String pool, long bytes) {}
 
   /**
-   * Whether a write to this node's disk has been waiting for seconds. The checker never says so, so
-   * use it only to do what a lost message would.
+   * Whether a write to this node's disk has been waiting for seconds. The checker says so only in a check that demands progress despite that.
    */
   default boolean isDiskHung() {
     return false;
   }
 
   /**
-   * A pool's size, divided by the number of the node's machines that now draw on it. The checker
-   * sets no limit, so treat it as you treat a limit of your own.
+   * A pool's size, divided by the number of the node's machines that now draw on it. The checker sets a limit only in runs that draw their settings.
    */
   default long evenShareOf(String pool) {
     return Long.MAX_VALUE;

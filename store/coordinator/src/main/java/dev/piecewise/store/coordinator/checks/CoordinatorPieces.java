@@ -120,7 +120,7 @@ public final class CoordinatorPieces {
   }
 
   private static CoordinatorSettings drawn(Draw draw, CoordinatorSettings declared) {
-  return draw.mixOf(List.of(declared, HASTY, EAGER, CoordinatorSettings.production()));
+  return draw.mixOf(List.of(declared, HASTY, PATIENT, CoordinatorSettings.production()));
 }
 
 /** What a model stands for: coordinators on models of two shards, with the same keys. */

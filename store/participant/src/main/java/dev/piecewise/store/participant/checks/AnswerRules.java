@@ -61,7 +61,18 @@ final class AnswerRules {
     }
   }
 
-  private void noteRow(Bytes key, Object value, long write) {
+  /** A child may drop what it copies. It reads those votes again before it tells them. */
+private void noteVotesIn(Table.Write write) {
+  if (write.changes().stream().noneMatch(it -> it instanceof Disk.Put(_, ShardRow.LastReceivedChunk _))) {
+    for (Disk.Change change : write.changes()) {
+      if (change instanceof Disk.Put put) {
+        noteRow(put.key(), put.value(), write.number());
+      }
+    }
+  }
+}
+
+private void noteRow(Bytes key, Object value, long write) {
     Vote vote = KnownRows.voteIn(value);
     if (vote != null) {
       votes.putIfAbsent(RowKeys.attemptIn(key), new Logged(vote, write));
@@ -72,11 +83,7 @@ final class AnswerRules {
     switch (message) {
       case Table.Write write -> {
         sent = new Count(write.number(), sent.confirms());
-        for (Disk.Change change : write.changes()) {
-          if (change instanceof Disk.Put put) {
-            noteRow(put.key(), put.value(), write.number());
-          }
-        }
+        noteVotesIn(write);
       }
       case Table.ConfirmLeadership it -> sent = new Count(sent.writes(), it.number());
       case Shard.Voted it when questions.containsKey(it.attempt()) -> {
