@@ -88,7 +88,9 @@ public final class Participant implements Machine<Object> {
   /** Those that an operator has listed, until this replica as the leader has recorded that. */
   private final Set<Bytes> uncertainIds = new TreeSet<>();
 
-  private int leader = Shard.NO_LEADER;
+  private final UncheckedSlots uncheckedSlots = new UncheckedSlots();
+
+private int leader = Shard.NO_LEADER;
 
   /** Null while following. */
   private ShardLeader shardLeader;
@@ -187,6 +189,10 @@ public final class Participant implements Machine<Object> {
       context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
+    if (message instanceof RecoveryPointCheck.Compared compared) {
+      uncheckedSlots.hear(compared);
+      return;
+    }
     if (learnsFrom(message, context)) {
       return;
     }
@@ -221,6 +227,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
+uncheckedSlots.begin(leadership.start());
         shardLeader =
             new ShardLeader(
                 shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
@@ -277,7 +284,8 @@ public final class Participant implements Machine<Object> {
 
   private void serve(Object message, Context context) {
     switch (message) {
-      case Shard.Request request -> shardLeader.take(request, context);
+      case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) -> context.mark("attempt names an unchecked shard");
+case Shard.Request request -> shardLeader.take(request, context);
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);

@@ -1,5 +1,8 @@
 package dev.piecewise.store.placement;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -14,6 +17,8 @@ import java.util.TreeMap;
  * Asks other shards about the {@link LogDependency citations} of a node's restarted replicas. Each
  * of those may cite every shard, so one question serves them all, and a round has a few for each
  * shard however many replicas wait.
+ *
+ * <p>A shard is not waited for once most of its nodes have stayed silent. It cannot go on from its disks without a {@link RollbackDetector}, which makes the same comparison from the other side.
  */
 final class DependencyVerifier {
   private static final long SHORTEST_PAUSE_MILLIS = 100;
@@ -26,6 +31,11 @@ final class DependencyVerifier {
 
   /** The answers since the last round, by shard. */
   private final TreeMap<Integer, List<LogDependency>> held = new TreeMap<>();
+
+  /** By shard that is being asked, in how many rounds, and which of its nodes have answered. */
+  private final TreeMap<Integer, Integer> rounds = new TreeMap<>();
+
+  private final TreeMap<Integer, Set<Integer>> answered = new TreeMap<>();
 
   /** That of the timer, or 0 if none is set. */
   private long pauseMillis;
@@ -44,19 +54,21 @@ final class DependencyVerifier {
   void hear(LogDependency place, int node, Topology topology) {
     if (pauseMillis != 0 && hostsOf(place.shard(), topology).contains(node)) {
       held.computeIfAbsent(place.shard(), _ -> new ArrayList<>()).add(place);
+answered.computeIfAbsent(place.shard(), _ -> new TreeSet<>()).add(node);
     }
   }
 
   /** Passes on what the answers show, and asks about the rest. */
   void round(Topology topology, Context context) {
-    awaited.replaceAll((group, cited) -> passOn(group, cited, context));
+    awaited.replaceAll((group, cited) -> passOn(group, cited, topology, context));
     awaited.values().removeIf(List::isEmpty);
     held.clear();
-    awaited.values().stream()
-        .flatMap(List::stream)
-        .map(LogDependency::origin)
-        .distinct()
-        .forEach(origin -> ask(origin, topology, context));
+    List<LogDependency> origins = awaited.values().stream().flatMap(List::stream).map(LogDependency::origin).distinct().toList();
+    origins.forEach(origin -> ask(origin, topology, context));
+    var shards = new TreeSet<>(origins.stream().map(LogDependency::shard).toList());
+    rounds.keySet().retainAll(shards);
+    answered.keySet().retainAll(shards);
+    shards.forEach(shard -> rounds.merge(shard, 1, (count, _) -> Math.min(count + 1, RollbackDetector.MOST_QUESTIONS)));
     if (awaited.isEmpty()) {
       pauseMillis = 0;
     } else {
@@ -65,15 +77,24 @@ final class DependencyVerifier {
   }
 
   /** Returns what the group still waits for. */
-  private List<LogDependency> passOn(int group, List<LogDependency> cited, Context context) {
-    List<LogDependency> shown = cited.stream().filter(this::isHeld).toList();
+  private List<LogDependency> passOn(int group, List<LogDependency> cited, Topology topology, Context context) {
+    Predicate<LogDependency> isSettled = it -> isHeld(it) || isSilent(it.shard(), topology);
+    List<LogDependency> shown = cited.stream().filter(isSettled).toList();
     if (shown.isEmpty()) {
       return cited;
     }
     context.send(
         Log.REPLICA.at(context.self().node(), ReplicaGroup.nameOf(group)),
         new Log.DependenciesVerified(shown));
-    return cited.stream().filter(it -> !isHeld(it)).toList();
+    return cited.stream().filter(isSettled.negate()).toList();
+  }
+
+  private boolean isSilent(int shard, Topology topology) {
+    if (rounds.getOrDefault(shard, 0) < RollbackDetector.MOST_QUESTIONS) {
+      return false;
+    }
+    int hosts = hostsOf(shard, topology).size();
+    return hosts > 0 && 2 * answered.getOrDefault(shard, Set.of()).size() <= hosts;
   }
 
   private boolean isHeld(LogDependency cited) {

@@ -125,10 +125,19 @@ public final class DirectoryProtocol {
   /** The answer of that shard's member on a node. */
   public record HeldPosition(LogDependency place, int node) implements ToNodeAgent {}
 
-  /** From a host, for every replica of a shard on the receiver. See {@code Log.Canvass}. */
-  public record RollbackCheck(List<LogExtent> ends, int node, long round) implements ToNodeAgent {
+  /**
+   * From a host, for the replicas of shards on the receiver. See {@code Log.RollbackCheck}.
+   *
+   * @param among the shards that are asked; empty for all
+   */
+  public record RollbackCheck(List<LogExtent> ends, int node, long round, List<Integer> among) implements ToNodeAgent {
     public RollbackCheck {
       ends = List.copyOf(ends);
+      among = List.copyOf(among);
+    }
+
+    boolean asks(int group) {
+      return among.isEmpty() ? group != ReplicaGroup.DIRECTORY : among.contains(group);
     }
   }
 

@@ -158,7 +158,7 @@ final class LocalReplicas {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();
       var listing =
           new ReplicaLifecycle.ListedInTopology(
-              replicaGroup.membersEpoch(), topology.remaining(replicaGroup.hosts()));
+              replicaGroup.membersEpoch(), topology.remaining(replicaGroup.electors()));
       if (groups.test(id) && !leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
         context.send(tenant(id, context), listing);
       }

@@ -286,14 +286,15 @@ public final class NodeAgent implements Machine<Object> {
       }
       case ReplicaLifecycle.RollbackCheckNeeded(LogExtent logExtent) ->
           rollbackDetector.await(logExtent, topology, context);
+case ReplicaLifecycle.DeferredCheckNeeded(LogExtent logExtent, var unchecked) -> rollbackDetector.awaitDeferred(logExtent, unchecked, topology, context);
       case DirectoryProtocol.RollbackCheckReply rollbackCheckReply ->
           rollbackDetector.hear(rollbackCheckReply, context);
       case DirectoryProtocol.IndirectRollbackCheck(var rollbackCheck, int silent) ->
           rollbackDetector.passOn(rollbackCheck, silent, context);
-      case DirectoryProtocol.RollbackCheck(List<LogExtent> ends, int node, long round) -> {
-        var question = new RecoveryPointCheck.Invalidate(ends, node, round);
+      case DirectoryProtocol.RollbackCheck check -> {
+var question = new RecoveryPointCheck.Invalidate(check.ends(), check.node(), check.round());
         localReplicas.staying().stream()
-            .filter(group -> group != ReplicaGroup.DIRECTORY)
+            .filter(check::asks)
             .forEach(
                 shard ->
                     context.send(RecoveryPointCheck.at(context.self().node(), shard), question));

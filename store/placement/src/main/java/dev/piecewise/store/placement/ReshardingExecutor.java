@@ -239,10 +239,21 @@ final class ReshardingExecutor {
             .mend(replicaGroup.members(), node -> !nodeLiveness.isDead(node))
             .ifPresent(
                 to -> {
-                  topologyStore.put(replicaGroup.aimedAt(to));
+                  topologyStore.put(replicaGroup.aimedAt(to, deadGuestOf(replicaGroup)));
                   context.mark("move aimed anew");
                 });
       }
     }
+  }
+
+  /**
+   * A guest can know of a change that no member does only if most members' disks have gone back, unseen by their marks. Just one is done without, so that those which are can commit nothing by themselves.
+   */
+  private Optional<Integer> deadGuestOf(ReplicaGroup move) {
+    return move.members().size() < 3
+        ? Optional.empty()
+        : topologyStore.draft().remaining(move.hosts()).stream()
+            .filter(node -> !move.members().contains(node) && nodeLiveness.isDead(node))
+            .findFirst();
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -29,9 +30,14 @@ import java.util.stream.Stream;
  *
  * <p>A leader may yet act on a citation that is on its way, unless it has been told of the canvass.
  * So a shard that has kept running is awaited until its latest leader has answered, or all have.
+ *
+ * <p>A round also ends after about two seconds. The check is then <em>deferred</em> for the shards that are still awaited, and for those with a restarted replica that objects. The log goes on without sharing a transaction with them, and its leaders ask again.
  */
 final class RollbackDetector {
-  private static final long SHORTEST_PAUSE_MILLIS = 100;
+  /** How often a silent shard is asked before a log goes on without it. */
+static final int MOST_QUESTIONS = 5;
+
+private static final long SHORTEST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 800;
 
   /** For each silent node. All its replicas answer by each. */
@@ -39,10 +45,10 @@ final class RollbackDetector {
 
   record Count() {}
 
-  /** The ends of the logs in this round, and of those in the next, by shard. */
-  private final TreeMap<Integer, LogExtent> ends = new TreeMap<>();
+  /** The questions of this round, and those of the next, by shard. */
+  private final TreeMap<Integer, RollbackQuestion> ends = new TreeMap<>();
 
-  private final TreeMap<Integer, LogExtent> queued = new TreeMap<>();
+  private final TreeMap<Integer, RollbackQuestion> queued = new TreeMap<>();
 
   /** The answers in this round, by shard and node. */
   private final TreeMap<Integer, Map<Integer, DirectoryProtocol.RollbackCheckReply>> heard =
@@ -59,13 +65,28 @@ final class RollbackDetector {
 
   private long rounds;
 
+/** How often this round has asked. */
+private int questions;
+
   /** That of the timer, or 0 between rounds. */
   private long pauseMillis;
 
   void await(LogExtent end, Topology topology, Context context) {
     forget(end.shard());
-    queued.put(end.shard(), end);
+    queued.put(end.shard(), new RollbackQuestion(end, List.of()));
+    if (pauseMillis == 0 || (!ends.isEmpty() && !isForAnElection())) {
+      lost.clear();
+      begin(topology, context);
+    }
+  }
+
+  /** A leader asks at each heartbeat, so a repeat is dropped. */
+  void awaitDeferred(LogExtent end, List<SlotRange> slots, Topology topology, Context context) {
+    if (!ends.containsKey(end.shard())) {
+      queued.put(end.shard(), new RollbackQuestion(end, slots));
+    }
     if (pauseMillis == 0) {
+      lost.clear();
       begin(topology, context);
     }
   }
@@ -84,7 +105,7 @@ final class RollbackDetector {
     context.send(
         DirectoryProtocol.HOST.at(silent),
         new DirectoryProtocol.RollbackCheck(
-            rollbackCheck.ends(), context.self().node(), rollbackCheck.round()));
+            rollbackCheck.ends(), context.self().node(), rollbackCheck.round(), rollbackCheck.among()));
   }
 
   void hear(DirectoryProtocol.RollbackCheckReply answer, Context context) {
@@ -105,39 +126,65 @@ final class RollbackDetector {
   /** Ends the round, or asks again where too few have answered. */
   void count(Topology topology, Context context) {
     List<Integer> awaited = awaited(topology);
-    if (!awaited.isEmpty() && !ends.isEmpty()) {
+    if (!awaited.isEmpty() && questions < MOST_QUESTIONS) {
       askForSilentLeaders(topology, context);
-      ask(awaited, Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS), context);
+      ask(awaited, Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS), topology, context);
       return;
     }
-    ends.values().forEach(end -> tell(end, missingWrites.contains(end.shard()), context));
+    conclude(topology, context);
     ends.clear();
     heard.clear();
     missingWrites.clear();
     pauseMillis = 0;
+    questions = 0;
     if (!queued.isEmpty()) {
       begin(topology, context);
     }
+  }
+
+  private void conclude(Topology topology, Context context) {
+    List<ReplicaGroup> asked = asked(topology);
+    List<ReplicaGroup> silent = asked.stream().filter(it -> awaitedOf(it, topology).findAny().isPresent()).toList();
+    ends.forEach(
+        (shard, question) -> {
+          if (missingWrites.contains(shard)) {
+            question.answer(true, List.of(), topology, context);
+          } else if (silent.stream().anyMatch(it -> question.cannotDefer(it, topology))) {
+            queued.put(shard, question);
+          } else {
+            List<ReplicaGroup> undecided = asked.stream().filter(it -> silent.contains(it) || objects(it.id(), shard)).toList();
+            question.answer(false, undecided, topology, context);
+          }
+        });
+  }
+
+  private boolean objects(int objector, int shard) {
+    return heard.containsKey(objector) && heard.get(objector).values().stream().anyMatch(it -> it.against().contains(shard));
   }
 
   private void begin(Topology topology, Context context) {
     round = context.incarnation() + ++rounds;
     ends.putAll(queued);
     queued.clear();
-    lost.clear();
-    ask(awaited(topology), SHORTEST_PAUSE_MILLIS, context);
+    heard.clear();
+    missingWrites.clear();
+    questions = 0;
+    ask(awaited(topology), SHORTEST_PAUSE_MILLIS, topology, context);
+  }
+
+  private List<ReplicaGroup> asked(Topology topology) {
+    return topology.groups().stream()
+        .filter(group -> ends.values().stream().anyMatch(it -> it.asks(group, topology)))
+        .toList();
   }
 
   private List<Integer> awaited(Topology topology) {
-    return topology.groups().stream()
-        .filter(replicaGroup -> replicaGroup.id() != ReplicaGroup.DIRECTORY)
-        .flatMap(
-            shard ->
-                Stream.of(shard.members(), shard.destination())
-                    .flatMap(
-                        voters -> awaitedAmong(topology.remaining(voters), shard.id()).stream()))
-        .distinct()
-        .toList();
+    return asked(topology).stream().flatMap(shard -> awaitedOf(shard, topology)).distinct().toList();
+  }
+
+  private Stream<Integer> awaitedOf(ReplicaGroup shard, Topology topology) {
+    return Stream.of(shard.members(), shard.destination())
+        .flatMap(voters -> awaitedAmong(topology.remaining(voters), shard.id()).stream());
   }
 
   private List<Integer> awaitedAmong(List<Integer> voters, int shard) {
@@ -188,7 +235,7 @@ final class RollbackDetector {
             .forEach(node -> detours.computeIfAbsent(node, _ -> new TreeSet<>()).addAll(running));
       }
     }
-    DirectoryProtocol.RollbackCheck question = question(context);
+    DirectoryProtocol.RollbackCheck question = question(topology, context);
     detours.forEach(
         (silent, followers) ->
             followers.stream()
@@ -201,21 +248,21 @@ final class RollbackDetector {
                             new DirectoryProtocol.IndirectRollbackCheck(question, silent))));
   }
 
-  private DirectoryProtocol.RollbackCheck question(Context context) {
+  private DirectoryProtocol.RollbackCheck question(Topology topology, Context context) {
     return new DirectoryProtocol.RollbackCheck(
-        List.copyOf(ends.values()), context.self().node(), round);
+        ends.values().stream().map(RollbackQuestion::extent).toList(), context.self().node(), round,
+        isForAnElection() ? List.of() : asked(topology).stream().map(ReplicaGroup::id).toList());
   }
 
-  private void ask(List<Integer> nodes, long millis, Context context) {
-    DirectoryProtocol.RollbackCheck question = question(context);
+  private boolean isForAnElection() {
+    return ends.values().stream().anyMatch(RollbackQuestion::isForElection);
+  }
+
+  private void ask(List<Integer> nodes, long millis, Topology topology, Context context) {
+    DirectoryProtocol.RollbackCheck question = question(topology, context);
     nodes.forEach(node -> context.send(DirectoryProtocol.HOST.at(node), question));
+    questions++;
     pauseMillis = millis;
     context.setTimer(new Count(), Duration.ofMillis(millis));
-  }
-
-  private static void tell(LogExtent logExtent, boolean missesWrites, Context context) {
-    context.send(
-        Log.REPLICA.at(context.self().node(), ReplicaGroup.nameOf(logExtent.shard())),
-        new Log.RollbackCheckResult(logExtent.end(), missesWrites));
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Context;
@@ -115,7 +116,7 @@ class NodeAgentTest {
     answer(nodeAgent, 3, false, END.shard());
     assertThat(outcomeAfterAPause(nodeAgent)).isEmpty();
     answer(nodeAgent, 4, false, END.shard());
-    assertThat(outcomeAfterAPause(nodeAgent)).contains(new Log.RollbackCheckResult(END, false));
+assertThat(outcomeAfterAPause(nodeAgent)).contains(new Log.RollbackCheckResult(END, false, List.of(SlotRange.ALL)));
   }
 
   /** The commit may have been on the silent one, and on a disk that has gone back. */
@@ -168,7 +169,7 @@ class NodeAgentTest {
     addressees.clear();
     follower.receive(
         new DirectoryProtocol.IndirectRollbackCheck(
-            new DirectoryProtocol.RollbackCheck(detour.canvass().ends(), 7, round()), 4),
+            new DirectoryProtocol.RollbackCheck(detour.canvass().ends(), 7, round(), List.of()), 4),
         context());
     answerIn(1, true, 4, follower);
 

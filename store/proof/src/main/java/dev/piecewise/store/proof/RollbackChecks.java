@@ -71,6 +71,12 @@ final class RollbackChecks {
             .reachesMark(OBJECTED, UNVERIFIED)
             .search(sole.afterLosing(Stage.COMMITTED, 600)),
         sole.check("after-a-vote").reachesMark(DROPPED).search(sole.afterLosing(Stage.VOTED, 600)),
+        sole.check("silent-shard")
+            .reachesMark("attempt names an unchecked shard", "deferred rollback check failed")
+            .search(sole.onceDeferred(sole.afterLosing(Stage.COMMITTED, 20_000))),
+        sole.check("silent-shard-returns")
+            .reachesMark("deferred rollback check passed")
+            .search(sole.onceDeferred(Search.deep(BOUNDS.crashes(1).damagedDisks(0), 20_000, 600))),
         three
             .check("group-of-three")
             .reachesMark(OBJECTED)
@@ -146,6 +152,12 @@ final class RollbackChecks {
             view -> replicasWithoutTheVote(view) == members,
             restoring,
             12);
+  }
+
+  private Search onceDeferred(Search before) {
+    return Search.deep(BOUNDS.crashes(1).damagedDisks(0), 400, 1_200)
+        .from("the first shard has gone on without hearing the other",
+            view -> replicasOf(0, view).stream().anyMatch(it -> !it.unchecked().isEmpty()), before, 12);
   }
 
   private static Search crashing() {

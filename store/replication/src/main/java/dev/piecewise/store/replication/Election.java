@@ -1,5 +1,7 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
@@ -48,6 +50,12 @@ final class Election {
   /** Whether it has heard, since it last had a leader, that no other log depends on more. */
   private boolean unchallenged;
 
+  /** The slots of the shards that could not say so. */
+  private List<SlotRange> unchecked = List.of();
+
+  /** An origin under which the log went on before a shard was heard to depend on more, or null. */
+  private LogDependency disputed;
+
   /** Doubles with each term that fails, so that slow disks get the time to finish one. */
   private long retryMillis;
 
@@ -79,7 +87,8 @@ final class Election {
     contradicted = false;
     self.endResuming();
     unchallenged = false;
-    enter(Phase.WAITING);
+unchecked = List.of();
+enter(Phase.WAITING);
     retryMillis = timing.retry().toMillis();
   }
 
@@ -170,7 +179,11 @@ final class Election {
     return restsOnDisksAlone()
         && !(self.isListed()
             && voters().stream()
-                .allMatch(it -> it.listed() && inFavour.keySet().containsAll(it.hosts())));
+                .allMatch(it -> it.listed() && it.hosts().stream().allMatch(this::isInFavourOrDemoted)));
+  }
+
+  private boolean isInFavourOrDemoted(int node) {
+    return inFavour.containsKey(node) || log.members().isDemoted(node);
   }
 
   private boolean restsOnDisksAlone() {
@@ -185,7 +198,7 @@ final class Election {
     }
     if (!self.isResuming()) {
       self.beginResuming();
-      LogExtent logExtent = log.history().reachTo(self.citableEnd().orElseThrow());
+      LogExtent logExtent = log.extentTo(self.citableEnd().orElseThrow());
       context.send(context.self(Log.OWNER), new Log.RollbackCheckNeeded(logExtent));
     }
     return !unchallenged || !self.isCorroborated();
@@ -197,6 +210,7 @@ final class Election {
       context.mark("another shard depends on what the log lacks");
     } else if (self.isResuming() && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
+unchecked = outcome.unchecked();
       // The cited shards' disks may have gone back since it last asked.
       log.citations().doubt();
       onStandingChanged(context);
@@ -205,7 +219,20 @@ final class Election {
 
   /** Whether another shard depends on a write that this log lacks, or may do so. */
   boolean mayMissWrites() {
-    return self.isResuming() && !unchallenged;
+    return isDisputed() || (self.isResuming() && !unchallenged);
+  }
+
+  /** This replica is not elected again until its log has another origin, as a recovery gives it. */
+  void dispute(LogDependency origin) {
+    disputed = origin;
+  }
+
+  private boolean isDisputed() {
+    return disputed != null && self.hasOrigin(disputed);
+  }
+
+  List<SlotRange> unchecked() {
+    return unchecked;
   }
 
   private boolean isTrustedAndInFavour(int node) {
@@ -315,7 +342,7 @@ final class Election {
       context.mark("restarted members wait for their guests");
       return false;
     }
-    return isQuorum && !awaitsOtherShards(context);
+    return isQuorum && !isDisputed() && !awaitsOtherShards(context);
   }
 
   /** A process that was replaced and has started again lacks all that its replacement promised. */

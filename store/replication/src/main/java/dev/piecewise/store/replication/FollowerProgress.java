@@ -110,7 +110,7 @@ final class FollowerProgress {
         && !isTrusted()
         && !(self.isListed()
             && Stream.concat(replicaIncarnation.hosts().stream(), self.hosts().stream())
-                .allMatch(log.members()::includes));
+                .allMatch(it -> log.members().includes(it) || log.members().isDemoted(it)));
   }
 
   boolean awaitsElection() {
@@ -155,6 +155,12 @@ final class FollowerProgress {
   /** Whether it has been unreachable for too long to be taken for paused or restarting. */
   boolean isPresumedDead() {
     return silentBeats >= settings.timing().silentBeats() + settings.retention().graceBeats();
+  }
+
+  /** Whether it has been unreachable for so long that the others should not need it for a restart. */
+  boolean isAbsent() {
+    int beats = settings.timing().demotionBeats();
+    return beats > 0 && silentBeats >= settings.timing().silentBeats() + beats;
   }
 
   /** Whether it says itself that it is trusted, and is within a window of an index. */
@@ -254,9 +260,8 @@ final class FollowerProgress {
   }
 
   void beat(News news, Context context) {
-    if (!isPresumedDead()) {
-      silentBeats++;
-    }
+    int longest = Math.max(settings.retention().graceBeats(), settings.timing().demotionBeats());
+    silentBeats = Math.min(silentBeats + 1, settings.timing().silentBeats() + longest);
     if (isPresumedDead() || appendPipeline.hasSent(log.commitIndex())) {
       snapshotCatchUp = null;
     } else if (snapshotCatchUp != null) {

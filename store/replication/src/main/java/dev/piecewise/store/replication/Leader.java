@@ -1,5 +1,7 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
@@ -34,19 +36,19 @@ final class Leader {
 
   private long roundConfirmed;
 
-  Leader(ReplicationSettings settings, ReplicaState self, StoredLog log, LogApplier client) {
+  Leader(ReplicationSettings settings, ReplicaState self, StoredLog log, LogApplier client, HandBackDelay handBackDelay) {
     this.timing = settings.timing();
     this.self = self;
     this.log = log;
     this.client = client;
     progressTracker = new ProgressTracker(settings, self, log, client.budget());
-    reconfiguration = new Reconfiguration(timing.handBackBeats(), self, log, progressTracker);
+    reconfiguration = new Reconfiguration(handBackDelay, self, log, progressTracker);
     deferredFollower = new DeferredFollower(settings, progressTracker);
     openingIndex = log.lastIndex() + 1;
   }
 
   /** The voters started before the opening mark is written, so it can register them. */
-  void begin(Collection<ReplicaIncarnation> voters, Context context) {
+  void begin(Collection<ReplicaIncarnation> voters, List<SlotRange> unchecked, Context context) {
     progressTracker.track(List.of(), context);
     voters.stream()
         .filter(voter -> progressTracker.at(voter.node()) != null)
@@ -57,7 +59,7 @@ final class Leader {
     IntPredicate keptRunning =
         node -> voters.stream().anyMatch(voter -> voter.node() == node && !voter.isSuspect());
     boolean isOrigin = !log.members().isQuorum(keptRunning, keptRunning);
-    append(isOrigin ? opening.asOrigin(false, context) : opening, context);
+    append(isOrigin ? opening.asOrigin(false, context).withUnchecked(unchecked) : opening, context);
     context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
   }
 
@@ -240,11 +242,39 @@ final class Leader {
       progressTracker.all().forEach(followerProgress -> followerProgress.beat(news, context));
       proposalThrottle.beat(progressTracker.bytesPerBeat());
       appendProposals(context);
-      context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
+demoteTheAbsent(context);
+askForDeferredCheck(context);
+context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
     } else if (!client.isWhole()) {
       context.mark("lead left to a deputy");
     }
     return successor;
+  }
+
+  private void demoteTheAbsent(Context context) {
+    Membership next = reconfiguration.demotion();
+    if (next != null) {
+      context.mark("member demoted");
+      appendMark(next, context);
+    }
+  }
+
+  /** Only the earlier origins are in question, since the log grows under the present one. */
+  private void askForDeferredCheck(Context context) {
+    List<SlotRange> unchecked = log.lastMark().unchecked();
+    if (!unchecked.isEmpty()) {
+      LogDependency endless = self.citableEnd().orElseThrow().at(Long.MAX_VALUE, Long.MAX_VALUE);
+      context.send(context.self(Log.OWNER), new Log.DeferredCheckNeeded(log.extentTo(endless), unchecked));
+    }
+  }
+
+  void onCompared(List<SlotRange> stillUnchecked, Context context) {
+    List<SlotRange> before = log.lastMark().unchecked();
+    if (!stillUnchecked.containsAll(before)) {
+      context.mark("deferred rollback check passed");
+      List<SlotRange> left = before.stream().filter(stillUnchecked::contains).toList();
+      append(nextMark(log.members()).withUnchecked(left), context);
+    }
   }
 
   /** Draws every conclusion that the answers so far allow. */
@@ -306,6 +336,9 @@ final class Leader {
     }
     Membership next = reconfiguration.nextStep();
     if (next != null) {
+      if (next.voters().stream().anyMatch(log.members()::isDemoted)) {
+        context.mark("member promoted");
+      }
       appendMark(next, context);
       progressTracker.track(reconfiguration.wanted(), context);
     }
@@ -324,7 +357,7 @@ final class Leader {
         members,
         log.lastMark().registrations(),
         log.history(),
-        log.cited());
+        log.cited(), log.lastMark().unchecked());
   }
 
   private void append(Configuration configuration, Context context) {

@@ -15,14 +15,20 @@ import java.util.stream.Stream;
  * @param outgoing the previous voters while a change is under way, when a quorum of each list is
  *     needed (joint consensus, §4.3); otherwise empty
  * @param epoch that of the client's request which named these voters
+ * @param requested what that request named, while one of those nodes is demoted to a learner; otherwise empty
  */
-public record Membership(List<Integer> voters, List<Integer> outgoing, long epoch) {
-  /** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
+public record Membership(List<Integer> voters, List<Integer> outgoing, long epoch, List<Integer> requested) {
+/** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
   static final Membership UNKNOWN = of(List.of());
 
   public Membership {
     voters = List.copyOf(voters);
     outgoing = List.copyOf(outgoing);
+    requested = requested.equals(voters) ? List.of() : List.copyOf(requested);
+  }
+
+  public Membership(List<Integer> voters, List<Integer> outgoing, long epoch) {
+    this(voters, outgoing, epoch, List.of());
   }
 
   static Membership of(List<Integer> voters) {
@@ -30,8 +36,33 @@ public record Membership(List<Integer> voters, List<Integer> outgoing, long epoc
   }
 
   /** An epoch never goes back. */
-  Membership since(long requested) {
-    return new Membership(voters, outgoing, Math.max(epoch, requested));
+  Membership since(long later) {
+    return new Membership(voters, outgoing, Math.max(epoch, later), requested);
+  }
+
+  /** The joint membership on the way to these voters, who are some or all of the assigned nodes. */
+  Membership changingTo(List<Integer> next, List<Integer> assigned) {
+    return new Membership(next, voters, epoch, assigned);
+  }
+
+  /** What a joint membership ends in. */
+  Membership changed() {
+    return new Membership(voters, List.of(), epoch, requested);
+  }
+
+  /** The nodes that the client has named: the voters, and any that is demoted. */
+  public List<Integer> assigned() {
+    return requested.isEmpty() ? voters : requested;
+  }
+
+  /** Whether a node is assigned, but is in no quorum until it has caught up. */
+  public boolean isDemoted(int node) {
+    return requested.contains(node) && !includes(node);
+  }
+
+  /** Whether a node is demoted, or the change that makes it a voter has yet to end. */
+  public boolean isLearner(int node) {
+    return isDemoted(node) || (isChanging() && !outgoing.contains(node));
   }
 
   public boolean isChanging() {
@@ -84,6 +115,6 @@ public record Membership(List<Integer> voters, List<Integer> outgoing, long epoc
 
   @Override
   public String toString() {
-    return isChanging() ? outgoing + "->" + voters : voters.toString();
+    return (isChanging() ? outgoing + "->" : "") + voters + (requested.isEmpty() ? "" : " of " + requested);
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -30,6 +31,7 @@ public sealed interface RaftEntry {
    * @param position how many commands there are up to this index
    * @param registrations the latest for each node, in order of node
    * @param cited see {@link LogDependencies}
+   * @param unchecked see {@link Log.RollbackCheckResult#unchecked}
    */
   record Configuration(
       long index,
@@ -38,11 +40,11 @@ public sealed interface RaftEntry {
       Membership members,
       List<IncarnationRecord> registrations,
       RecoveryHistory history,
-      List<LogDependency> cited)
-      implements RaftEntry {
+      List<LogDependency> cited, List<SlotRange> unchecked) implements RaftEntry {
     public Configuration {
       registrations = List.copyOf(registrations);
       cited = List.copyOf(cited);
+unchecked = List.copyOf(unchecked);
     }
 
     /** A mark of a log that cites nothing. */
@@ -53,7 +55,7 @@ public sealed interface RaftEntry {
         Membership members,
         List<IncarnationRecord> registrations,
         RecoveryHistory history) {
-      this(index, term, position, members, registrations, history, List.of());
+      this(index, term, position, members, registrations, history, List.of(), List.of());
     }
 
     LogId point() {
@@ -75,7 +77,7 @@ public sealed interface RaftEntry {
         }
       }
       all.sort(Comparator.comparing(IncarnationRecord::node));
-      return new Configuration(index, term, position, members, all, history, cited);
+      return new Configuration(index, term, position, members, all, history, cited, unchecked);
     }
 
     /** This mark, as an origin that this replica writes now. */
@@ -89,7 +91,11 @@ public sealed interface RaftEntry {
               context.clockMillis(),
               forced);
       return new Configuration(
-          index, term, position, members, registrations, history.then(recoveryPoint), cited);
+          index, term, position, members, registrations, history.then(recoveryPoint), cited, unchecked);
+    }
+
+    Configuration withUnchecked(List<SlotRange> slots) {
+      return new Configuration(index, term, position, members, registrations, history, cited, slots);
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */

@@ -14,9 +14,14 @@ import java.util.List;
  *
  * <p>A joint mark cannot be taken back, and stops the log unless the new members have a quorum. So
  * it waits until a quorum of them has acknowledged a mark from after the request.
+ *
+ * <p>A member of three that has long been silent is demoted to a learner by the same two steps, and promoted once it has caught up. Every commit is then on both of the others, so they may restart without it.
  */
 final class Reconfiguration {
-  private final int handBackBeats;
+  /** With more members, a quorum of those that are left might be no majority of all. */
+  private static final int DEMOTING_SIZE = 3;
+
+  private final HandBackDelay handBackDelay;
   private final ReplicaState self;
   private final StoredLog log;
   private final ProgressTracker progressTracker;
@@ -32,8 +37,8 @@ final class Reconfiguration {
   private boolean keepsLead;
 
   Reconfiguration(
-      int handBackBeats, ReplicaState self, StoredLog log, ProgressTracker progressTracker) {
-    this.handBackBeats = handBackBeats;
+      HandBackDelay handBackDelay, ReplicaState self, StoredLog log, ProgressTracker progressTracker) {
+    this.handBackDelay = handBackDelay;
     this.self = self;
     this.log = log;
     this.progressTracker = progressTracker;
@@ -51,14 +56,14 @@ final class Reconfiguration {
   Membership want(List<Integer> members, long epoch) {
     wanted = members;
     wantedEpoch = epoch;
-    return log.members().voters().equals(wanted) ? log.members().since(epoch) : log.members();
+    return log.members().assigned().equals(wanted) ? log.members().since(epoch) : log.members();
   }
 
   /** The client has its members. It has just named the preferred leader, so that need not wait. */
   void finish() {
     wanted = List.of();
-    steadyBeats = handBackBeats;
-    keepsLead = false;
+    steadyBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
+keepsLead = false;
   }
 
   void keepLead(boolean keep) {
@@ -72,7 +77,7 @@ final class Reconfiguration {
 
   /** Whether the client should now be told that it has the members it wanted. */
   boolean isAchieved() {
-    return isSettled() && log.members().voters().equals(wanted);
+    return isSettled() && log.members().assigned().equals(wanted);
   }
 
   /** The members to append next, or null if there is nothing to do yet. */
@@ -82,20 +87,39 @@ final class Reconfiguration {
       return null;
     }
     if (members.isChanging()) {
-      return Membership.of(members.voters()).since(members.epoch());
+      return members.changed();
     }
-    boolean ready =
-        !wanted.isEmpty()
-            && members.includes(self.node())
-            && wanted.stream()
+    if (!wanted.isEmpty() && isReadyForWanted()) {
+      List<Integer> voters = wanted.stream().filter(node -> !members.isDemoted(node) || isInStep(node)).toList();
+      return members.changingTo(voters, wanted).since(wantedEpoch);
+    }
+    List<Integer> requested = members.requested();
+    boolean isBack = !requested.isEmpty() && members.includes(self.node()) && requested.stream().allMatch(this::isInStep);
+    return isBack ? members.changingTo(requested, requested) : null;
+  }
+
+  /** At a heartbeat: the members to append in order to demote one, or null. */
+  Membership demotion() {
+    Membership members = log.members();
+    if (progressTracker.all().stream().noneMatch(FollowerProgress::isAbsent)
+        || !isSettled()
+        || !members.includes(self.node())
+        || members.assigned().size() != DEMOTING_SIZE) {
+      return null;
+    }
+    List<Integer> present = members.voters().stream().filter(node -> node == self.node() || !progressTracker.at(node).isAbsent()).toList();
+    boolean due = present.size() == DEMOTING_SIZE - 1 && !present.equals(members.voters()) && present.stream().allMatch(this::isInStep);
+    return due ? members.changingTo(present, members.voters()) : null;
+  }
+
+  private boolean isReadyForWanted() {
+    Membership members = log.members();
+    return members.includes(self.node()) && wanted.stream()
                 .allMatch(
                     node ->
-                        members.includes(node)
-                            || progressTracker.at(node).keepsUpWith(log.commitIndex()))
+                        members.includes(node) || (members.isDemoted(node) && wanted.size() == DEMOTING_SIZE) || progressTracker.at(node).keepsUpWith(log.commitIndex()))
             && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
-    return ready
-        ? new Membership(wanted, members.voters(), members.epoch()).since(wantedEpoch)
-        : null;
+    
   }
 
   /** Whom to hand over to now that this leader is no longer a member, or {@code NOBODY}. */
@@ -115,7 +139,8 @@ final class Reconfiguration {
   /** At a heartbeat: the preferred leader, if it is time to hand back to it, or {@code NOBODY}. */
   int preferredIfReady() {
     FollowerProgress preferred = progressTracker.at(log.members().voters().getFirst());
-    if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
+    int handBackBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
+if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
       steadyBeats = 0;
       return NOBODY;
     }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import java.util.function.Function;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
@@ -86,13 +87,13 @@ public record RecoveryHistory(List<RecoveryPoint> origins) {
   }
 
   /** That of a log with this history, which ends at this place. */
-  LogExtent reachTo(LogDependency end) {
+  LogExtent reachTo(LogDependency end, Function<LogDependency, LogDependency> reachSince) {
     long remembered = hasForgotten(0) ? origins.getFirst().index() : 0;
     return new LogExtent(
         end,
         origins.stream()
             .limit(origins.size() - 1)
-            .map(it -> LogExtent.nameOf(it.index(), it.incarnation()))
+            .map(it -> new LogDependency(end.shard(), it.index(), it.incarnation(), 0, 0)).map(reachSince)
             .toList(),
         Math.max(remembered, forcedAt()));
   }

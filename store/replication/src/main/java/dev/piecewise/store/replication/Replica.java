@@ -28,6 +28,7 @@ public final class Replica implements Machine<Object> {
   private StoredLog log;
   private LogApplier client;
   private Election election;
+private HandBackDelay handBackDelay;
 
   // At most one of these is set.
   private Leader leader;
@@ -66,8 +67,7 @@ public final class Replica implements Machine<Object> {
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
-        uncorroborated(),
-        !client.isWhole(),
+        uncorroborated(), log.lastMark().unchecked(), !client.isWhole(),
         restart != null,
         log.members(),
         log.lastMark().registrations(),
@@ -124,7 +124,8 @@ public final class Replica implements Machine<Object> {
     self = new ReplicaState(log, group, context);
     client = new LogApplier(settings, log);
     election = new Election(settings.timing(), self, log);
-    restart = ForcedRestart.resume(self, log, client, context.disk());
+    handBackDelay = new HandBackDelay(settings.timing());
+restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
       election.start(context);
     }
@@ -225,9 +226,8 @@ public final class Replica implements Machine<Object> {
       }
       case Log.VerifyDependency(var origin, int node) -> {
         if (log.members().includes(self.node())) {
-          log.reachSince(origin)
-              .ifPresent(
-                  it -> context.send(context.self(Log.OWNER), new Log.HeldPosition(it, node)));
+          LogDependency held = log.reachSince(origin).orElse(LogDependency.startOf(group));
+context.send(context.self(Log.OWNER), new Log.HeldPosition(held, node));
         }
       }
       case Log.DependenciesVerified(var cited) -> {
@@ -252,13 +252,27 @@ public final class Replica implements Machine<Object> {
         context.send(context.self(Log.OWNER), answer);
       }
       case Log.RollbackCheckResult outcome -> election.onCanvassed(outcome, context);
-      case Log.ForceIfUnchanged(long term, long stored, var order) -> {
+      case Log.DeferredCheckResult outcome -> onDeferredCheck(outcome, context);
+case Log.ForceIfUnchanged(long term, long stored, var order) -> {
         if (stored == log.positionAt(log.lastIndex()) && (order.salvage() || term == self.term())) {
           force(order, context);
         }
       }
       case Log.ForceRestart order -> force(order, context);
       case Log.Retire _, Log.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
+    }
+  }
+
+  private void onDeferredCheck(Log.DeferredCheckResult outcome, Context context) {
+    if (leader == null || !self.hasOrigin(outcome.origin())) {
+      return;
+    }
+    if (outcome.missesWrites()) {
+      context.mark("deferred rollback check failed");
+      election.dispute(outcome.origin());
+      seekLeader(context);
+    } else {
+      leader.onCompared(outcome.unchecked(), context);
     }
   }
 
@@ -387,7 +401,8 @@ public final class Replica implements Machine<Object> {
       Require.that(leader == null, "a term has one leader");
       election.end();
       self.endRecovery();
-      follower = new Follower(self, log, client, sender);
+handBackDelay.onLedBy(sender);
+follower = new Follower(self, log, client, sender);
       context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
     }
     Require.that(follower.leader() == sender, "a term has one leader");
@@ -407,11 +422,12 @@ public final class Replica implements Machine<Object> {
   private void leadIf(boolean won, Context context) {
     if (won) {
       var voters = election.voters();
+var unchecked = election.unchecked();
       election.end();
       context.cancel(Plain.TIMEOUT);
       context.mark("elected");
-      leader = new Leader(settings, self, log, client);
-      leader.begin(voters, context);
+      leader = new Leader(settings, self, log, client, handBackDelay);
+leader.begin(voters, unchecked, context);
       if (log.history().origins().size() > 1) {
         context.send(context.self(Log.OWNER), new Log.RecoveredFromDisks(log.history().origins()));
       }
@@ -436,6 +452,7 @@ public final class Replica implements Machine<Object> {
   private void handOverTo(int successor, Context context) {
     if (successor != NOBODY) {
       context.mark("lead handed over");
+handBackDelay.onHandedTo(successor);
       self.send(successor, new Raft.TimeoutNow(self.term()), context);
       dropRole(context);
       client.follow(NOBODY, context);

@@ -135,6 +135,10 @@ final class ReplicaState {
     return isShard() ? log.end(group) : Optional.empty();
   }
 
+  boolean hasOrigin(LogDependency origin) {
+    return citableEnd().map(LogDependency::origin).equals(Optional.of(origin));
+  }
+
   /** Other logs depend on a shard's, but not on the directory's. */
   private boolean isShard() {
     return group != ReplicaGroup.DIRECTORY;

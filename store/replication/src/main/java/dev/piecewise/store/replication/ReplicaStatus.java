@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import java.util.Optional;
  *     command that its log lacks
  * @param uncorroborated while it has no leader, the shards that may have lost what it cites, or its
  *     own if that may have lost what others cite
+ * @param unchecked the slots of the shards with which its log has yet to be compared
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
  * @param origin the last of its history that it holds others to
@@ -38,7 +40,7 @@ public record ReplicaStatus(
     boolean copied,
     boolean belowFloor,
     boolean contradicted,
-    List<Integer> uncorroborated,
+    List<Integer> uncorroborated, List<SlotRange> unchecked,
     boolean fetching,
     boolean forcing,
     Membership members,

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
@@ -282,6 +283,11 @@ final class StoredLog {
                     shard, it.index(), it.incarnation(), lastMark.term(), positionAt(last)));
   }
 
+  /** How far this log came under each of its origins, if it ends at this place. */
+  LogExtent extentTo(LogDependency end) {
+    return history().reachTo(end, origin -> reachSince(origin).orElseThrow());
+  }
+
   LogDependencies citations() {
     return logDependencies;
   }
@@ -442,8 +448,7 @@ final class StoredLog {
         positionAt(index),
         before.members(),
         before.registrations(),
-        before.history(),
-        cited());
+        before.history(), cited(), before.unchecked());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */

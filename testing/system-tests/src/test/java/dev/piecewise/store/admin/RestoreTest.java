@@ -55,8 +55,7 @@ class RestoreTest {
         putBackWitness("monday");
       } else {
         all.forEach(cluster::start);
-        assertRefuses(cluster, ON_SHARD_0);
-        recover(cluster);
+        assertRefuses(cluster, "GET", ON_SHARD_0); recover(cluster);
       }
       startAll(cluster);
       write(cluster, 0);
@@ -135,11 +134,13 @@ class RestoreTest {
         second.forEach(cluster::pause);
       }
       first.forEach(cluster::start);
-      assertRefuses(cluster, ON_SHARD_0);
       if (paused) {
+        Scenes.assertHolds(cluster, 0, ON_SHARD_0, "before");
         second.forEach(cluster::resume);
-        assertRefuses(cluster, ON_SHARD_0);
+        assertRefuses(cluster, "MGET", ON_SHARD_0, ON_SHARD_1);
+        cluster.await("shard 0 has stopped", it -> it.ownerOf(0).leader() == null);
       }
+      assertRefuses(cluster, "GET", ON_SHARD_0);
       assertThat(cluster.run("status").out()).contains("the disks are from different moments");
       assertThat(recover(cluster).out()).contains("Shard 0 restarts", "latest writes may be lost");
       cluster.killAll();
@@ -147,10 +148,10 @@ class RestoreTest {
     }
   }
 
-  private static void assertRefuses(TestCluster cluster, String key) throws IOException {
+  private static void assertRefuses(TestCluster cluster, String... command) throws IOException {
     try (var client = cluster.connect(0)) {
       for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
-        assertThat(client.call("GET", key)).matches(Reply::asksAgain);
+        assertThat(client.call(command)).matches(Reply::asksAgain);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.log;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.List;
 
 /**
@@ -9,11 +10,18 @@ import java.util.List;
  *     LogDependency#after after} this
  * @param dependencies the latest position in each other log on which this one depends
  * @param forcedAt the index of its last forced restart, or 0 if it remembers none
+ * @param unchecked see {@link Log.RollbackCheckResult#unchecked}
  */
 public record LeadershipStart(
-    LogDependency position, List<LogDependency> dependencies, long forcedAt) {
+    LogDependency position, List<LogDependency> dependencies, long forcedAt, List<SlotRange> unchecked) {
   public LeadershipStart {
     dependencies = List.copyOf(dependencies);
+    unchecked = List.copyOf(unchecked);
+  }
+
+  /** That of a log which has been compared with all others. */
+  public LeadershipStart(LogDependency position, List<LogDependency> dependencies, long forcedAt) {
+    this(position, dependencies, forcedAt, List.of());
   }
 
   /** That of a log which depends on nothing, and was never forced to restart. */

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.log;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import java.util.List;
@@ -211,7 +212,7 @@ public final class Log {
   public record VerifyDependency(LogDependency origin, int node)
       implements Request, DependencyMessage {}
 
-  /** From the owner: a member of each of these shards holds the place. */
+  /** From the owner: a member of each of these shards holds the place, or most are silent. */
   public record DependenciesVerified(List<LogDependency> cited)
       implements Request, DependencyMessage {
     public DependenciesVerified {
@@ -232,9 +233,28 @@ public final class Log {
     }
   }
 
-  /** From the owner: the outcome of {@link RollbackCheckNeeded}. */
-  public record RollbackCheckResult(LogDependency end, boolean missesWrites)
-      implements Request, DependencyMessage {}
+  /**
+   * From the owner: the outcome of {@link RollbackCheckNeeded}.
+   *
+   * @param unchecked the slots of the shards that could not say. The log goes on, but its client must share no transaction with them until a {@link DeferredCheckResult} omits them
+   */
+  public record RollbackCheckResult(LogDependency end, boolean missesWrites, List<SlotRange> unchecked) implements Request, DependencyMessage {
+    public RollbackCheckResult {
+      unchecked = List.copyOf(unchecked);
+    }
+
+    /** Every shard has answered. */
+    public RollbackCheckResult(LogDependency end, boolean missesWrites) {
+      this(end, missesWrites, List.of());
+    }
+  }
+
+  /** From the owner: the outcome of {@link DeferredCheckNeeded}, for the log under this origin. */
+  public record DeferredCheckResult(LogDependency origin, boolean missesWrites, List<SlotRange> unchecked) implements Request, DependencyMessage {
+    public DeferredCheckResult {
+      unchecked = List.copyOf(unchecked);
+    }
+  }
 
   /** The client's last message: it has durably erased what it held, and stops. */
   public record Closed() implements Request {}
@@ -261,7 +281,7 @@ public final class Log {
     }
   }
 
-  /** A member's answer to {@link VerifyDependency}: the last place that it holds. */
+  /** A member's answer to {@link VerifyDependency}: the last place that it holds, or else its log's start. */
   public record HeldPosition(LogDependency place, int node) implements ToOwner, DependencyMessage {}
 
   /**
@@ -280,6 +300,13 @@ public final class Log {
    * know that no other log depends on more.
    */
   public record RollbackCheckNeeded(LogExtent reach) implements ToOwner, DependencyMessage {}
+
+  /** At each heartbeat: the replica leads a log that has yet to be compared with these slots' shards. */
+  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked) implements ToOwner, DependencyMessage {
+    public DeferredCheckNeeded {
+      unchecked = List.copyOf(unchecked);
+    }
+  }
 
   /**
    * The answer to {@link RollbackCheck}: the shards that lack what this replica cites.

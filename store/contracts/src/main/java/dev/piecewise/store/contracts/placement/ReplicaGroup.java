@@ -39,11 +39,16 @@ public record ReplicaGroup(
    * The members are being replaced.
    *
    * @param guests the other nodes that this move has ever aimed at, and the log may count on
+   * @param dead a guest that has died, and whose vote restarted members do without
    */
-  public record Moving(List<Integer> to, List<Integer> guests) implements Task {
+  public record Moving(List<Integer> to, List<Integer> guests, Optional<Integer> dead) implements Task {
     public Moving {
       to = List.copyOf(to);
       guests = List.copyOf(guests);
+    }
+
+    public Moving(List<Integer> to, List<Integer> guests) {
+      this(to, guests, Optional.empty());
     }
   }
 
@@ -92,6 +97,13 @@ public record ReplicaGroup(
         : members;
   }
 
+  /** The nodes that must agree to an election from disks. */
+  public List<Integer> electors() {
+    return task.orElse(null) instanceof Moving moving
+        ? hosts().stream().filter(node -> !moving.dead().equals(Optional.of(node))).toList()
+        : members;
+  }
+
   /** The members that it will have, if all goes well. */
   public List<Integer> destination() {
     return task.orElse(null) instanceof Moving moving ? moving.to() : members;
@@ -108,13 +120,18 @@ public record ReplicaGroup(
 
   /** With a move to these nodes, in place of any that is under way. */
   public ReplicaGroup aimedAt(List<Integer> to) {
+    return aimedAt(to, Optional.empty());
+  }
+
+  /** The same, with a {@linkplain Moving#dead dead guest}. */
+  public ReplicaGroup aimedAt(List<Integer> to, Optional<Integer> dead) {
     List<Integer> guests =
         Stream.concat(hosts().stream(), to.stream())
             .filter(node -> !members.contains(node))
             .distinct()
             .toList();
     return new ReplicaGroup(
-        id, epoch, share, members, membersEpoch, pinned, Optional.of(new Moving(to, guests)));
+        id, epoch, share, members, membersEpoch, pinned, Optional.of(new Moving(to, guests, dead)));
   }
 
   /** With these members, and no task. */

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.placement;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
@@ -69,6 +70,13 @@ public final class ReplicaLifecycle {
 
   /** The replica waits to hear whether another shard depends on more than its log has. */
   public record RollbackCheckNeeded(LogExtent reach) implements ToNodeAgent {}
+
+  /** The replica leads, and has yet to hear the same of the shards that have these slots. */
+  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked) implements ToNodeAgent {
+    public DeferredCheckNeeded {
+      unchecked = List.copyOf(unchecked);
+    }
+  }
 
   /** Answers {@link DiskRolledBack}: no restart makes the replica forget that. */
   public record RollbackStored(int group) implements ToNodeAgent {}

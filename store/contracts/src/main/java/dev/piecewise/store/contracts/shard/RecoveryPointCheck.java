@@ -65,4 +65,11 @@ public final class RecoveryPointCheck {
       ends = List.copyOf(ends);
     }
   }
+
+  /** From the host: under this origin, the log has been compared with all shards but those of these slots. */
+  public record Compared(LogDependency origin, List<SlotRange> unchecked) implements Message {
+    public Compared {
+      unchecked = List.copyOf(unchecked);
+    }
+  }
 }

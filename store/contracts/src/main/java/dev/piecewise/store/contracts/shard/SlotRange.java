@@ -17,6 +17,10 @@ public record SlotRange(int first, int last) {
     return first <= slot && slot <= last;
   }
 
+  public boolean overlaps(SlotRange other) {
+    return first <= other.last && other.first <= last;
+  }
+
   /** Whether cutting just before this slot leaves some on either side. */
   public boolean canSplitAt(int slot) {
     return first < slot && slot <= last;

@@ -25,13 +25,16 @@ public final class RaftPieces {
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
-          new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1),
+          new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 0, 0),
           new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0),
           Retention.NONE);
 
   /** The same, and an entry or two may be held back from a follower. */
   static final ReplicationSettings GATHERING =
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
+
+  /** The same, and a follower is demoted after a short silence, and a failed hand-back counts. */
+  public static final ReplicationSettings DEMOTING = TINY.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 1));
 
   /** The checker copies no folder, so every disk stays in one place. */
   private static final long PLACE = 0;

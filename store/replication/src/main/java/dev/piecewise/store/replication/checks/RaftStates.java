@@ -72,16 +72,15 @@ final class RaftStates {
         statuses(view).stream().filter(ReplicaStatus::leading).findFirst().orElse(null);
     if (leader == null
         || leader.members().isChanging()
-        || !client.isServed(leader.members().voters())) {
+        || !client.isServed(leader.members().assigned())) {
       return false;
     }
     Predicate<ReplicaStatus> caughtUp =
         each ->
-            each.trusted()
-                && each.leader() == leader.node()
+            each.trusted() && leader.members().includes(each.node()) && each.leader() == leader.node()
                 && each.commitIndex() == leader.lastIndex()
                 && client.applied(each.node()) == client.highestApplied();
-    return leader.members().voters().stream()
+    return leader.members().assigned().stream()
         .allMatch(
             node ->
                 client.isGone(node)

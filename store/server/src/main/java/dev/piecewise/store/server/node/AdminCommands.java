@@ -231,7 +231,8 @@ final class AdminCommands implements AutoCloseable {
   private static State stateOf(ReplicaStatus log) {
     boolean isOld = log.belowFloor() || log.contradicted();
     if (log.trusted() && !(isOld && log.leader() == Log.NOBODY) && log.uncorroborated().isEmpty()) {
-      return log.fetching() ? State.COPYING : State.CAUGHT_UP;
+      State whole = log.members().isLearner(log.node()) ? State.LEARNER : State.CAUGHT_UP;
+return log.fetching() ? State.COPYING : whole;
     }
     if (log.refilling()) {
       return log.copied() ? State.COPIED_LOG : State.NO_LOG;

@@ -47,7 +47,7 @@ final class Stage {
   /** One entry to a message, and a leader stays where the schedule has put it. */
   private static final ReplicationSettings LOG =
       new ReplicationSettings(
-          new ReplicationSettings.Timing(BEAT, SECOND, SECOND, Duration.ofMillis(10), 4, 0),
+          new ReplicationSettings.Timing(BEAT, SECOND, SECOND, Duration.ofMillis(10), 4, 0, 0, 0),
           new ReplicationSettings.Batching(1, Integer.MAX_VALUE, 8, Log.PACE, Integer.MAX_VALUE, 0),
           ReplicationSettings.Retention.NONE);
 

@@ -154,7 +154,7 @@ public final class LogModel implements SharedModel<Log.Request> {
       case Log.VerifyDependency _,
           Log.DependenciesVerified _,
           Log.RollbackCheck _,
-          Log.RollbackCheckResult _ -> {}
+          Log.RollbackCheckResult _, Log.DeferredCheckResult _ -> {}
       case Log.ForceRestart _, Log.ForceIfUnchanged _ ->
           throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire _ -> replica.retiring = true;
@@ -215,7 +215,7 @@ public final class LogModel implements SharedModel<Log.Request> {
   @Override
   public Optional<Object> abstractionOf(Object message) {
     return switch (message) {
-      case Log.BecameLeader(long reign, LeadershipStart(LogDependency start, _, _)) ->
+      case Log.BecameLeader(long reign, LeadershipStart(LogDependency start, _, _, _)) ->
           Optional.of(
               new Log.BecameLeader(
                   reign,

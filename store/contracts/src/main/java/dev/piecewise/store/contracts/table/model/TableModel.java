@@ -126,7 +126,7 @@ public final class TableModel implements SharedModel<Table.Request> {
   @Override
   public Optional<Object> abstractionOf(Object message) {
     return Optional.of(
-        message instanceof Table.BecameLeader(long reign, LeadershipStart(var position, _, _))
+        message instanceof Table.BecameLeader(long reign, LeadershipStart(var position, _, _, _))
             ? new Table.BecameLeader(
                 reign, new LeadershipStart(LogDependency.startOf(position.shard())))
             : message);

@@ -1,0 +1,88 @@
+package dev.piecewise.store.admin;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Reply;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.piecewise.store.admin.Scenes.assertHolds;
+import static dev.piecewise.store.admin.Scenes.set;
+
+/** A restart waits for the shard's own voters and for the record of their disks, and for nothing else. */
+class LocalRestartTest {
+  private static final String ON_SHARD_0 = "b";
+  private static final String ON_SHARD_1 = "a";
+
+  @TempDir Path dir;
+
+  /** B204. The shards depend on each other, and the other has lost its quorum, or all its nodes. */
+  @Test
+  void aShardRestartsWhileAnotherIsOutAndSharesTransactionsOnceItIsBack() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, 2, "--no-balance", "--repair-after=3600")) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      setBoth(cluster, "first");
+      cluster.await("the write is decided", it -> it.allHealthy() && it.inDoubt() == 0);
+      set(cluster, 0, ON_SHARD_0, "second");
+
+      cluster.killAll();
+      List.of(0, 1, 2).forEach(cluster::start);
+      assertHolds(cluster, 0, ON_SHARD_0, "second");
+
+      cluster.await("shard 0 is whole", it -> it.ownerOf(0).state() == Status.Health.HEALTHY);
+      int leader = cluster.status().ownerOf(0).leader();
+      cluster.kill(leader);
+      List.of(leader, 3, 4, 5).forEach(cluster::start);
+      setBoth(cluster, "third");
+      assertHolds(cluster, 4, ON_SHARD_0, "third");
+    }
+  }
+
+  @Test
+  void twoNodesRestartWithoutTheThirdOnceItHasBeenDemoted() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 2)) {
+      cluster.kill(2);
+      int groups = 3;
+      cluster.await("node 2 is demoted", _ -> cluster.marks("member demoted", 0, 1) >= groups);
+      setBoth(cluster, "first");
+      setBoth(cluster, "second");
+
+      cluster.killAll();
+      List.of(0, 1).forEach(cluster::start);
+      assertHolds(cluster, 0, ON_SHARD_0, "second");
+      setBoth(cluster, "third");
+
+      cluster.start(2);
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      assertHolds(cluster, 2, ON_SHARD_1, "third");
+      setBoth(cluster, "fourth");
+    }
+  }
+
+  /** B197. */
+  @Test
+  void aRestartDoesWithoutTheDeadNewcomerOfAMove() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance", "--repair-after=15")) {
+      set(cluster, 0, "k", "v");
+      cluster.kill(3);
+      try (var operator = cluster.connectAsOperator(0)) {
+        operator.call("PIECEWISE", "CHANGE", "1", "MOVE", "0", "0", "1", "3");
+      }
+      cluster.await("the move has begun", it -> it.count(Status.Health.MOVING) == 1);
+
+      cluster.killAll();
+      List.of(0, 1, 2).forEach(cluster::start);
+      assertHolds(cluster, 0, "k", "v");
+    }
+  }
+
+  private static void setBoth(TestCluster cluster, String value) throws IOException {
+    try (var client = cluster.connect(0)) {
+      assertThat(PlacementTest.insist(client, "MSET", ON_SHARD_0, value, ON_SHARD_1, value)).as(cluster::describe).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+}
