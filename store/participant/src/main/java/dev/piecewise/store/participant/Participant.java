@@ -291,7 +291,7 @@ case Shard.Request request -> shardLeader.take(request, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
       case ClockPoll.Reading reading -> shardLeader.take(reading, context);
-      case RecoveryPointCheck.Question question -> shardLeader.take(question, context);
+      case RecoveryPointCheck.Question question -> shardLeader.take(question, uncheckedSlots.all(), context);
       case RecoveryPointCheck.Verified answer ->
           shardLeader.take(answer, context).forEach(it -> receive(it, context));
       case FollowerRelay.Answer(var answer) -> shardLeader.take(answer, context);

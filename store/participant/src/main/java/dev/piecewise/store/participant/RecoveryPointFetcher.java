@@ -41,6 +41,7 @@ public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.To
     final long after;
 
     final long tick;
+int answers;
 
     Errand(RecoveryPointCheck.Request request, long after, long tick) {
       this.request = request;
@@ -113,8 +114,10 @@ public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.To
     }
     while (!inquiry.errands.isEmpty() && inquiry.errands.getFirst().after < answer.number()) {
       Errand errand = inquiry.errands.removeFirst();
-      errand.origins.add(answer.origin());
-      if (errand.origins.size() == errand.request.shards().size()) {
+      if (errand.request.slots().stream().noneMatch(own -> answer.unchecked().stream().anyMatch(own::overlaps))) {
+        errand.origins.add(answer.origin());
+      }
+      if (++errand.answers == errand.request.shards().size()) {
         context.send(
             errand.request.asker(),
             new RecoveryPointCheck.Verified(errand.request.name(), errand.origins));

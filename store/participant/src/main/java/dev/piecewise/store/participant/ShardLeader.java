@@ -379,12 +379,12 @@ final class ShardLeader {
     moveOn(context);
   }
 
-  void take(RecoveryPointCheck.Question question, Context context) {
+  void take(RecoveryPointCheck.Question question, List<SlotRange> unchecked, Context context) {
     if (shardAdmission.hasRoomToResolve()) {
       writePipeline.sendOnceConfirmed(
           question.fetcher(),
           new RecoveryPointCheck.Answer(
-              question.incarnation(), question.number(), writePipeline.recoveryPoint()));
+              question.incarnation(), question.number(), writePipeline.recoveryPoint(), unchecked));
     }
     moveOn(context);
   }

@@ -32,7 +32,11 @@ final class UncheckedSlots {
     }
   }
 
-  /** Whether a request to vote on an attempt with these parts must be dropped, as if it were lost. */
+  List<SlotRange> all() {
+return slots;
+}
+
+/** Whether a request to vote on an attempt with these parts must be dropped, as if it were lost. */
   boolean includeAny(List<Integer> parts) {
     return !slots.isEmpty() && slots.stream().anyMatch(range -> parts.stream().anyMatch(range::contains));
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import java.util.Optional;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -276,7 +277,7 @@ final class VerifiedRecoveryPoints {
     int self = context.self().node();
     var requestId = new RecoveryPointCheck.RequestId(context.incarnation(), reign, ++requests);
     var request =
-        new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD));
+        new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD), slotOwnership.ownsAny() ? Optional.of(slotOwnership.slots()) : Optional.empty());
     context.send(RecoveryPointCheck.FETCHER.at(self, fetcher), request);
     if (isRepeat) {
       slotOwnership.map().rangesOf(shard).stream()

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.shard;
 
+import java.util.Optional;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -34,9 +35,12 @@ public final class RecoveryPointCheck {
   /** Tells a request from all others of its asker. */
   public record RequestId(long incarnation, long reign, long number) {}
 
-  /** Asks for the origins of these shards. Answered by {@link Verified}, if they all answer. */
-  public record Request(RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker)
-      implements ToFetcher {
+  /**
+   * Asks for the origins of these shards. Answered by {@link Verified}, if they all answer.
+   *
+   * @param slots the asker's. The origin of a shard that has them unchecked is left out
+   */
+  public record Request(RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker, Optional<SlotRange> slots) implements ToFetcher {
     public Request {
       shards = List.copyOf(shards);
     }
@@ -53,8 +57,20 @@ public final class RecoveryPointCheck {
   public record Question(long incarnation, long number, Ref<ToFetcher> fetcher)
       implements Message {}
 
-  /** From a leader that still led after it was asked. */
-  public record Answer(long incarnation, long number, LogDependency origin) implements ToFetcher {}
+  /**
+   * From a leader that still led after it was asked.
+   *
+   * @param unchecked the shards of these slots must not depend on this origin yet, or they would forget what they depend on under earlier ones
+   */
+  public record Answer(long incarnation, long number, LogDependency origin, List<SlotRange> unchecked) implements ToFetcher {
+    public Answer {
+      unchecked = List.copyOf(unchecked);
+    }
+
+    public Answer(long incarnation, long number, LogDependency origin) {
+      this(incarnation, number, origin, List.of());
+    }
+  }
 
   /**
    * From the host: these logs are about to go on from disks alone, so earlier answers about them no
