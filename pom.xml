@@ -31,6 +31,7 @@
     <module>testing/system-tests</module>
     <module>testing/fuzz</module>
     <module>testing/mutants</module>
+    <module>testing/steps</module>
     <module>testing/runner</module>
   </modules>
 

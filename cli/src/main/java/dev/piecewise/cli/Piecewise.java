@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       TestCommand.class,
+      StepsCommand.class,
       FuzzCommand.class,
       CheckCommand.class,
       ReplayCommand.class,

@@ -1,5 +1,9 @@
 package dev.piecewise.runner;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import dev.piecewise.runner.Outcome.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,6 +23,7 @@ import java.util.Map;
 final class Report {
   private static final int LINES_AT_EACH_END = 14;
   private static final int SLOWEST = 10;
+  private static final Pattern TEST_LINE = Pattern.compile("\\w+Test\\.java:\\d+");
 
   private final PrintWriter out;
   private final Path folder;
@@ -107,7 +112,7 @@ final class Report {
       if (verdict != Verdict.PASSED) {
         outcomes.stream()
             .filter(outcome -> outcome.verdict() == verdict)
-            .forEach(outcome -> say(verdict + " " + outcome.name()));
+            .forEach(this::sayBriefly);
       }
     }
     long unproven = count(Verdict.SKIPPED) + count(Verdict.STARVED);
@@ -118,6 +123,17 @@ final class Report {
     say("The tests took " + clock().strip() + ". Logs and times are in " + folder + ".");
     say(count(Verdict.PASSED) + " passed, " + failed + " failed");
     return failed == 0;
+  }
+
+  /** Some CI systems show only the last lines, so those say why and where each test failed. */
+  private void sayBriefly(Outcome outcome) {
+    say(outcome.verdict() + " " + outcome.name());
+    if (outcome.verdict() == Verdict.FAILED) {
+      String message = outcome.detail().split("\n\\s+at ", 2)[0].replaceAll("\\s+", " ");
+      String places =
+          TEST_LINE.matcher(outcome.detail()).results().limit(3).map(MatchResult::group).collect(joining(" "));
+      say("  %s %.300s".formatted(places, message.replaceFirst("^[a-z0-9.]+", "")));
+    }
   }
 
   private long count(Verdict verdict) {

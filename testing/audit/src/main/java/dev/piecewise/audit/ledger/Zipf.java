@@ -6,20 +6,20 @@ import java.util.random.RandomGenerator;
  * Draws rank {@code r} (from 0) with a weight of {@code 1 / (r + 1)^exponent}, exactly and with no
  * table, by rejection-inversion (Hörmann and Derflinger, 1996).
  */
-final class Zipf {
+public final class Zipf {
   private final int ranks;
   private final double exponent;
   private final double lowestArea;
   private final double highestArea;
 
-  Zipf(int ranks, double exponent) {
+  public Zipf(int ranks, double exponent) {
     this.ranks = ranks;
     this.exponent = exponent;
     this.lowestArea = area(1.5) - 1;
     this.highestArea = area(ranks + 0.5);
   }
 
-  int draw(RandomGenerator random) {
+  public int draw(RandomGenerator random) {
     while (true) {
       double area = random.nextDouble(lowestArea, highestArea);
       int candidate = Math.clamp(Math.round(inverseOfArea(area)), 1, ranks);
