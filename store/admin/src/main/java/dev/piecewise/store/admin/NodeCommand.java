@@ -167,7 +167,7 @@ public final class NodeCommand implements Callable<Integer> {
               + " \"founding\".");
     }
     if (found) {
-      String location = prepareWitness();
+      String location = prepareWitness(config);
       try (BulkLoader bulkLoader = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
         StoreNode.found(config, id, data, location, Optional.ofNullable(bulkLoader));
       }
@@ -202,7 +202,7 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   /** Returns its location. */
-  private String prepareWitness() {
+  private String prepareWitness(ClusterConfig config) {
     String given =
         witness == null ? System.getenv().getOrDefault("PIECEWISE_WITNESS", "") : witness;
     if (given.isEmpty()) {
@@ -217,13 +217,33 @@ public final class NodeCommand implements Callable<Integer> {
       return Witness.NONE;
     }
     try {
+      var share = WitnessShare.onThisMachine(folder.get());
+      share.requireMounted(data);
       WitnessFolder.prepare(folder.get());
+      // Several founders show by the first one's claim that their machines share the folder.
+      if (config.founders().size() == 1) {
+        writeReceipt(share);
+      }
       return folder.get().toString();
     } catch (WitnessTaken taken) {
       throw new Exit(Exit.BAD_INPUT, taken.getMessage() + ". " + WitnessTaken.ADVICE);
     } catch (IOException failure) {
       throw new Exit(
           Exit.BAD_INPUT, "cannot use the witness: " + DurableFiles.explain(failure) + ".");
+    }
+  }
+
+  /** A service's user may have no home, and must still be able to found a cluster. */
+  private void writeReceipt(WitnessShare share) {
+    try {
+      share.writeReceipt();
+    } catch (IOException failure) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "This machine cannot note where the witness is mounted: %s. Declare its share in"
+                  + " /etc/fstab.%n",
+              DurableFiles.explain(failure));
     }
   }
 
