@@ -157,7 +157,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
-| B206 | [A second founding passes while the witness's share is not mounted](attack-on-the-witness.md#what-is-still-open) | Open |
+| B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed, unless the machine knows nothing of the share |
 | B207 | [A folder of an earlier founding serves by its own witness](attack-on-the-witness.md#what-is-still-open) | Open |
 | B208 | [A former witness confirms old disks](attack-on-the-witness.md#what-is-still-open) | Open |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |

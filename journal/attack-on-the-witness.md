@@ -25,7 +25,7 @@ These three have scripts in `testing/known-issues`. They show at 21e297bb too, a
 
 | | The scene | The cause |
 |---|---|---|
-| B206 | B200, with the share not mounted. The second `--found` exits with 0, and the founder reads nil for a saved key | `--found` makes the witness's folder if need be, so an empty mount point passes for an unused witness. With several founders on their own machines, the others would not see its claim |
+| B206 | B200, with the share not mounted. The second `--found` exits with 0, and the founder reads nil for a saved key | `--found` makes the witness's folder if need be, so an empty mount point passes for an unused witness. With several founders on their own machines, the others would not see its claim. [Since fixed](bug-206-founding-without-the-share.md) |
 | B207 | A cluster is founded again with another witness. The first folder of its only holder starts alone, reads the old value and confirms a write. It exits once its peers run | Its own witness still confirms it. d98a959a waited for half of all nodes, which was B73 |
 | B208 | The share goes away, snapshots are taken, and another witness is named. The disks go back, and serve the old value | They read the former witness, whose last record is older than they are. It showed if that witness came back only with the disks, and also if it was back for 6 s before, after `recover --witness` or after two changes |
 
