@@ -2,8 +2,6 @@ package dev.piecewise.runner;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import dev.piecewise.runner.Outcome.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** Says how a run goes, on the terminal and in its folder. */
 final class Report {
@@ -110,9 +110,7 @@ final class Report {
     say("");
     for (Verdict verdict : List.of(Verdict.values()).reversed()) {
       if (verdict != Verdict.PASSED) {
-        outcomes.stream()
-            .filter(outcome -> outcome.verdict() == verdict)
-            .forEach(this::sayBriefly);
+        outcomes.stream().filter(outcome -> outcome.verdict() == verdict).forEach(this::sayBriefly);
       }
     }
     long unproven = count(Verdict.SKIPPED) + count(Verdict.STARVED);
@@ -131,7 +129,12 @@ final class Report {
     if (outcome.verdict() == Verdict.FAILED) {
       String message = outcome.detail().split("\n\\s+at ", 2)[0].replaceAll("\\s+", " ");
       String places =
-          TEST_LINE.matcher(outcome.detail()).results().limit(3).map(MatchResult::group).collect(joining(" "));
+          TEST_LINE
+              .matcher(outcome.detail())
+              .results()
+              .limit(3)
+              .map(MatchResult::group)
+              .collect(joining(" "));
       say("  %s %.300s".formatted(places, message.replaceFirst("^[a-z0-9.]+", "")));
     }
   }

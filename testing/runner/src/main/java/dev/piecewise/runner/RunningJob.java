@@ -62,7 +62,13 @@ final class RunningJob {
 
   private ProcessBuilder builder(Sandbox sandbox) throws IOException {
     Path folder = places.temporary();
-    var environment = new HashMap<>(Map.of("TMPDIR", folder.toString(), "XDG_STATE_HOME", places.scratch().resolve("state").toString()));
+    var environment =
+        new HashMap<>(
+            Map.of(
+                "TMPDIR",
+                folder.toString(),
+                "XDG_STATE_HOME",
+                places.scratch().resolve("state").toString()));
     List<String> command =
         switch (first()) {
           case Case.Test test -> {

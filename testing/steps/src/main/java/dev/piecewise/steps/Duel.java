@@ -21,7 +21,8 @@ public final class Duel implements Supplier<double[]>, AutoCloseable {
 
   /** One side. Each build has its own copy of this class, so only the JDK's types are shared. */
   public Duel(String[] arguments, Path folder) throws IOException {
-    ledger = new VirtualLedger(CommandLine.populateCommand(new Steps(), arguments).scenario, folder);
+    ledger =
+        new VirtualLedger(CommandLine.populateCommand(new Steps(), arguments).scenario, folder);
   }
 
   /** Runs a window, and returns the nanoseconds and the allocated bytes of a commit. */

@@ -132,7 +132,8 @@ final class Meter {
 
   void print(PrintStream out, double commits, boolean detail) {
     out.printf(
-        "%-58s %8s %8s %8s %9s %8s%n", "For one commit", "count", "ns each", "µs", "allocated", "bytes");
+        "%-58s %8s %8s %8s %9s %8s%n",
+        "For one commit", "count", "ns each", "µs", "allocated", "bytes");
     groups.forEach(
         (name, group) -> {
           boolean countsOnly = group.total().nanos == 0;

@@ -182,7 +182,9 @@ final class VirtualNode {
       nextRoundMicros += scenario.roundMicros + cluster.random.nextLong(-jitter, jitter + 1);
       turn(now);
     }
-    if (syncing.isEmpty() && !unsynced.isEmpty() && now >= syncStartMicros + scenario.syncGapMicros) {
+    if (syncing.isEmpty()
+        && !unsynced.isEmpty()
+        && now >= syncStartMicros + scenario.syncGapMicros) {
       move(unsynced, syncing);
       syncStartMicros = now;
       cluster.meter.count(cluster.counts, "syncs", 1);
