@@ -136,4 +136,10 @@ public interface Context {
    * step that sends nothing, for the guide of a model. The value is of a type that can be sent.
    */
   default void note(Object value) {}
+
+  /**
+   * Tells the node's monitoring that something has happened to a subject, such as a request. The
+   * monitoring reads the clock, so the machine need not. It has no other effect.
+   */
+  default void observe(Object subject, Object event) {}
 }

@@ -278,4 +278,9 @@ final class MachineInstance implements Context {
   public void note(Object value) {
     machineRecorder.noting(value);
   }
+
+  @Override
+  public void observe(Object subject, Object event) {
+    nodeServices.observer().observe(subject, event);
+  }
 }

@@ -61,7 +61,9 @@ public final class Node implements AutoCloseable {
     recorder = settings.recording.map(recordingScope -> record(recordingScope, codec));
     recorder.ifPresent(network::carry);
     settings.peers.forEach(network::meet);
-    var nodeServices = new NodeServices(id, machineRegistry, folder, network, nodeHealth, recorder);
+    var nodeServices =
+        new NodeServices(
+            id, machineRegistry, folder, network, nodeHealth, settings.observer, recorder);
     machineLoopGroup = new MachineLoopGroup(settings, nodeServices);
     machineRegistry.runOn(machineLoopGroup, nodeServices);
   }

@@ -11,4 +11,5 @@ record NodeServices(
     DataFolder folder,
     Network network,
     NodeHealth health,
+    NodeObserver observer,
     Optional<Recorder> recorder) {}

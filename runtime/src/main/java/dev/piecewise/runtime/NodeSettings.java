@@ -28,6 +28,7 @@ public final class NodeSettings {
   Optional<RecordingScope> recording = Optional.empty();
   String details = "";
   Admission admission = Admission.EVERY_PEER;
+  NodeObserver observer = NodeObserver.NONE;
   boolean discardsStores;
   int eventLoops = 1;
   boolean replicated;
@@ -76,6 +77,11 @@ public final class NodeSettings {
   /** Has the node set its stores aside in {@link Quarantine} as it opens, and start empty. */
   public NodeSettings discardingStores(boolean abandoned) {
     discardsStores = abandoned;
+    return this;
+  }
+
+  public NodeSettings observer(NodeObserver monitoring) {
+    observer = monitoring;
     return this;
   }
 
@@ -181,7 +187,7 @@ public final class NodeSettings {
 
   SharedLog.Settings sharedLog() {
     return new SharedLog.Settings(
-        LOG_SEGMENT_BYTES, syncDelay, FolderOwnership.ownerOf(id, cluster));
+        LOG_SEGMENT_BYTES, syncDelay, FolderOwnership.ownerOf(id, cluster), observer::logSynced);
   }
 
   RocksStore.Settings rocksDb() {

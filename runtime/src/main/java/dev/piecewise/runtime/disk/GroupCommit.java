@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 
 /**
  * The shared log's writer. While one block is being synced the next fills up, so the busier the
@@ -43,6 +44,7 @@ final class GroupCommit {
 
   private final SegmentFiles segmentFiles;
   private final Duration syncDelay;
+  private final LongConsumer onSync;
   private final Runnable onNewSegment;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition wanted = lock.newCondition();
@@ -60,7 +62,9 @@ final class GroupCommit {
   private long oldestWritten = -1;
   private boolean vouched = true;
 
-  GroupCommit(SegmentFiles segmentFiles, Duration syncDelay, Runnable onNewSegment) {
+  GroupCommit(
+      SegmentFiles segmentFiles, Duration syncDelay, LongConsumer onSync, Runnable onNewSegment) {
+    this.onSync = onSync;
     this.segmentFiles = segmentFiles;
     this.syncDelay = syncDelay;
     this.onNewSegment = onNewSegment;
@@ -109,6 +113,7 @@ final class GroupCommit {
       boolean hasWrites = batch.block().payloadBytes() > 0;
       if (hasWrites || batch.waiters().isEmpty() || batch.oldestNeeded() != oldestWritten) {
         write(batch);
+        onSync.accept(System.nanoTime() - startNanos);
         vouched = !hasWrites;
       }
       batch.waiters().forEach(Runnable::run);

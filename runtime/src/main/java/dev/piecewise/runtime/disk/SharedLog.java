@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The disks of many machines in one append-only stream, so that a node syncs one file however many
@@ -23,8 +24,13 @@ public final class SharedLog implements DiskStore {
    * @param segmentBytes a file takes no more blocks once it is this large
    * @param syncDelay added to every sync, for benchmarks
    * @param claim whose it is; a log with another claim is refused
+   * @param onSync is told the nanoseconds that each block took to write and sync
    */
-  public record Settings(long segmentBytes, Duration syncDelay, String claim) {}
+  public record Settings(long segmentBytes, Duration syncDelay, String claim, LongConsumer onSync) {
+    public Settings(long segmentBytes, Duration syncDelay, String claim) {
+      this(segmentBytes, syncDelay, claim, _ -> {});
+    }
+  }
 
   private final Codec codec;
   private final ThreadLocal<Encoder> encoders;
@@ -53,7 +59,7 @@ public final class SharedLog implements DiskStore {
       throw e;
     }
     logCleaner = new LogCleaner(segmentFiles, indexes.values(), settings.segmentBytes());
-    log = new GroupCommit(segmentFiles, settings.syncDelay(), logCleaner::nudge);
+    log = new GroupCommit(segmentFiles, settings.syncDelay(), settings.onSync(), logCleaner::nudge);
     writing = new BackgroundThread("log-writer", log::run, onFailure);
     cleaning = new BackgroundThread("log-cleaner", () -> logCleaner.run(log), onFailure);
   }

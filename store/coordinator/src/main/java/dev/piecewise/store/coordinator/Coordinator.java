@@ -9,6 +9,7 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.Wait;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -103,6 +104,7 @@ public final class Coordinator implements Machine<Object> {
   }
 
   private void offer(Store.Request request, Context context) {
+    context.observe(request, Wait.ADMISSION);
     OpenRequest open = admission.offer(request, context);
     if (open != null) {
       requestScheduler.admit(open, context);

@@ -8,6 +8,7 @@ import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.Wait;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,6 +109,7 @@ final class RequestScheduler {
       }
       if (!leaderLocator.isOpen()) {
         standAsideIfAway(runningRequest, call.slot());
+        context.observe(runningRequest.open.request, Wait.LEADER);
         park(runningRequest, call.slot());
         return;
       }
@@ -121,6 +123,7 @@ final class RequestScheduler {
       shardRound = QuorumCheck.before(shardRound, routingTable, context);
       calls = shardRound.unanswered();
     }
+    context.observe(runningRequest.open.request, Wait.SHARDS);
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
     runningRequest.askedAtMillis = admission.nowMillis(context);
@@ -148,6 +151,7 @@ final class RequestScheduler {
       return;
     }
     routingTable.heard();
+    context.observe(runningRequest.open.request, reply);
     Optional<Shard.Reply> whole = runningRequest.shardRound.hear(reply, routingTable, context);
     if (reply instanceof Shard.Voted voted) {
       runningRequest.spansRecovery |=
@@ -264,6 +268,7 @@ final class RequestScheduler {
       runningRequest.conflicts++;
       start(runningRequest, context);
     } else {
+      context.observe(runningRequest.open.request, Wait.RETRY);
       park(runningRequest, RunningRequest.NO_SLOT);
     }
   }
@@ -483,6 +488,7 @@ final class RequestScheduler {
   private static void reply(
       RunningRequest runningRequest, CommandResult commandResult, Context context) {
     runningRequest.answered = true;
+    context.observe(runningRequest.open.request, Wait.NOTHING);
     context.send(
         runningRequest.open.request.client(),
         new Store.Reply(runningRequest.open.request.tag(), commandResult));

@@ -89,6 +89,15 @@ final class LockManager {
     return true;
   }
 
+  /** Names those of a request's keys that others hold. */
+  void forEachHeldKey(PendingRequest pendingRequest, Consumer<Bytes> action) {
+    for (LockRequest lockRequest : pendingRequest.needs) {
+      if (!lockOf(lockRequest).holders.isEmpty()) {
+        action.accept(RowKeys.keyIn(lockRequest.row()));
+      }
+    }
+  }
+
   void dequeue(PendingRequest pendingRequest) {
     for (LockRequest lockRequest : pendingRequest.needs) {
       RowLock rowLock = lockOf(lockRequest);

@@ -67,7 +67,13 @@ public final class Participant implements Machine<Object> {
    * @param permanentIds the outcomes that are kept for ever
    */
   public record Status(
-      boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
+      boolean serving,
+      int undecided,
+      int inDoubt,
+      int orphaned,
+      int waiting,
+      long permanentIds,
+      long keys) {}
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
@@ -139,7 +145,7 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0) : shardLeader.status();
+    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0, 0) : shardLeader.status();
   }
 
   /** The slots for which it answers requests now, if any. */

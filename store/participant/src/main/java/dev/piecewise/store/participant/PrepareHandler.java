@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.store.Wait;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -97,6 +98,7 @@ final class PrepareHandler {
       refuse(pendingRequest, Vote.Refused.CONFLICT, context);
     } else if (lockManager.enqueue(pendingRequest)) {
       context.mark("waited for keys");
+      lockManager.forEachHeldKey(pendingRequest, key -> context.observe(key, Wait.LOCK));
       waiting.put(pendingRequest.attemptId, pendingRequest);
       if (!pendingRequest.isLockFreeRead()) {
         deferredVoteReplies.stir();

@@ -257,7 +257,8 @@ final class ShardLeader {
         preparedTransactions.inDoubt(),
         preparedTransactions.orphaned(),
         prepareHandler.waiters(),
-        keyspace.count().permanentIds());
+        keyspace.count().permanentIds(),
+        keyspace.count().keys());
   }
 
   void take(Shard.Request request, Context context) {

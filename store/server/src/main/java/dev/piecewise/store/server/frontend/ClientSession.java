@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.SessionRequest;
 import dev.piecewise.store.server.command.SessionRequest.Label;
 import dev.piecewise.store.server.command.SessionRequest.User;
@@ -28,12 +30,30 @@ final class ClientSession implements ReplyWriter.Dialogue {
   private final ClientRegistry clientRegistry;
   private final Map<Label, String> labels = new EnumMap<>(Label.class);
   private int protocol = 2;
+  private int unanswered;
+  private long commands;
   private User user = User.DEFAULT;
 
   ClientSession(long id, String address, ClientRegistry clientRegistry) {
     this.id = id;
     this.address = address;
     this.clientRegistry = clientRegistry;
+  }
+
+  /** Notes a request that will be {@link #answered}, and the elapsed time at which it came. */
+  void received(List<Bytes> words, ParsedRequest request, long arrivedMillis) {
+    unanswered++;
+  }
+
+  /** Notes a request that was refused for overload, instead of being received. */
+  void shed(List<Bytes> words, ParsedRequest request) {
+    commands++;
+  }
+
+  /** Notes the reply to the oldest request. One that could not be read was never received. */
+  void answered(ParsedRequest request, RespReply reply) {
+    unanswered = Math.max(0, unanswered - 1);
+    commands++;
   }
 
   boolean isOperator() {
@@ -91,12 +111,14 @@ final class ClientSession implements ReplyWriter.Dialogue {
 
   private RespReply description() {
     return new RespReply.Text(
-        "id=%d addr=%s name=%s db=0 %s user=%s resp=%d lib-name=%s lib-ver=%s\n"
+        "id=%d addr=%s name=%s db=0 %s unanswered=%d tot-cmds=%d user=%s resp=%d lib-name=%s lib-ver=%s\n"
             .formatted(
                 id,
                 address,
                 label(Label.NAME),
                 UNKEPT_FIELDS,
+                unanswered,
+                commands,
                 isOperator() ? "operator" : "default",
                 protocol,
                 label(Label.LIBRARY_NAME),

@@ -225,7 +225,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
           if (requestBacklog.shed(parsedRequest, most)) {
             refusals++;
+            clientSession.shed(words, parsedRequest);
           } else {
+            clientSession.received(words, parsedRequest, since);
             add(parsedRequest, RequestReader.weight(words));
           }
         }
@@ -400,6 +402,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(RespReply respReply, ByteBuf out) {
     limit.replied();
+    clientSession.answered(requestBacklog.oldest(), respReply);
     List<RespReply> refusals = requestBacklog.answered(respReply);
     writer.write(respReply, out);
     for (RespReply refusal : refusals) {

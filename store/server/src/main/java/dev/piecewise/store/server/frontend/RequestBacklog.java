@@ -118,6 +118,11 @@ final class RequestBacklog {
     return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
   }
 
+  /** The request that the next reply is for. */
+  ParsedRequest oldest() {
+    return (withConnection.isEmpty() ? withSocket : withConnection).getFirst().request;
+  }
+
   /** Notes the reply to the oldest request, and returns the refusals that must follow it. */
   List<RespReply> answered(RespReply respReply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
