@@ -28,7 +28,7 @@ public enum ReplicaCondition {
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
-LEARNER("without a vote until a leader gives it back"),
+  LEARNER("without a vote until a leader gives it back"),
   /** The group has a leader, which this replica does not follow. */
   CUT_OFF("not hearing from the leader"),
   BEHIND("seconds behind the leader"),
@@ -59,7 +59,7 @@ LEARNER("without a vote until a leader gives it back"),
       case UNCORROBORATED -> node.disk().isStranded() ? WAITING : UNCORROBORATED;
       case RESTARTED -> node.disk().isStranded() ? WAITING : RESTARTED;
       case COPYING -> COPYING;
-case LEARNER -> LEARNER;
+      case LEARNER -> LEARNER;
       case CAUGHT_UP -> {
         // Without a leader, any fellow that knows of a later process refuses this one's votes.
         Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();

@@ -96,7 +96,7 @@ public final class Participant implements Machine<Object> {
 
   private final UncheckedSlots uncheckedSlots = new UncheckedSlots();
 
-private int leader = Shard.NO_LEADER;
+  private int leader = Shard.NO_LEADER;
 
   /** Null while following. */
   private ShardLeader shardLeader;
@@ -233,7 +233,7 @@ private int leader = Shard.NO_LEADER;
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
-uncheckedSlots.begin(leadership.start());
+        uncheckedSlots.begin(leadership.start());
         shardLeader =
             new ShardLeader(
                 shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
@@ -290,14 +290,16 @@ uncheckedSlots.begin(leadership.start());
 
   private void serve(Object message, Context context) {
     switch (message) {
-      case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) -> context.mark("attempt names an unchecked shard");
-case Shard.Request request -> shardLeader.take(request, context);
+      case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
+          context.mark("attempt names an unchecked shard");
+      case Shard.Request request -> shardLeader.take(request, context);
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
       case ClockPoll.Reading reading -> shardLeader.take(reading, context);
-      case RecoveryPointCheck.Question question -> shardLeader.take(question, uncheckedSlots.all(), context);
+      case RecoveryPointCheck.Question question ->
+          shardLeader.take(question, uncheckedSlots.all(), context);
       case RecoveryPointCheck.Verified answer ->
           shardLeader.take(answer, context).forEach(it -> receive(it, context));
       case FollowerRelay.Answer(var answer) -> shardLeader.take(answer, context);

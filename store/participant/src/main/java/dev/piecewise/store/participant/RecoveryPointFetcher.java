@@ -41,7 +41,7 @@ public final class RecoveryPointFetcher implements Machine<RecoveryPointCheck.To
     final long after;
 
     final long tick;
-int answers;
+    int answers;
 
     Errand(RecoveryPointCheck.Request request, long after, long tick) {
       this.request = request;
@@ -114,7 +114,8 @@ int answers;
     }
     while (!inquiry.errands.isEmpty() && inquiry.errands.getFirst().after < answer.number()) {
       Errand errand = inquiry.errands.removeFirst();
-      if (errand.request.slots().stream().noneMatch(own -> answer.unchecked().stream().anyMatch(own::overlaps))) {
+      if (errand.request.slots().stream()
+          .noneMatch(own -> answer.unchecked().stream().anyMatch(own::overlaps))) {
         errand.origins.add(answer.origin());
       }
       if (++errand.answers == errand.request.shards().size()) {

@@ -1,12 +1,15 @@
 package dev.piecewise.store.participant;
 
-import java.util.List;
 import dev.piecewise.store.contracts.log.LeadershipStart;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.log.LogDependency;
+import java.util.List;
+
 /**
- * The slots of the shards that were silent when this one's log went on from disks alone. Either side may lack a write on which the other depends, so they share no transaction until their logs have been compared. See docs/log-dependencies.md.
+ * The slots of the shards that were silent when this one's log went on from disks alone. Either
+ * side may lack a write on which the other depends, so they share no transaction until their logs
+ * have been compared. See docs/log-dependencies.md.
  */
 final class UncheckedSlots {
   private List<SlotRange> slots = List.of();
@@ -33,11 +36,14 @@ final class UncheckedSlots {
   }
 
   List<SlotRange> all() {
-return slots;
-}
+    return slots;
+  }
 
-/** Whether a request to vote on an attempt with these parts must be dropped, as if it were lost. */
+  /**
+   * Whether a request to vote on an attempt with these parts must be dropped, as if it were lost.
+   */
   boolean includeAny(List<Integer> parts) {
-    return !slots.isEmpty() && slots.stream().anyMatch(range -> parts.stream().anyMatch(range::contains));
+    return !slots.isEmpty()
+        && slots.stream().anyMatch(range -> parts.stream().anyMatch(range::contains));
   }
 }

@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant;
 
-import java.util.Optional;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -277,7 +277,11 @@ final class VerifiedRecoveryPoints {
     int self = context.self().node();
     var requestId = new RecoveryPointCheck.RequestId(context.incarnation(), reign, ++requests);
     var request =
-        new RecoveryPointCheck.Request(requestId, shards, context.self(RecoveryPointCheck.SHARD), slotOwnership.ownsAny() ? Optional.of(slotOwnership.slots()) : Optional.empty());
+        new RecoveryPointCheck.Request(
+            requestId,
+            shards,
+            context.self(RecoveryPointCheck.SHARD),
+            slotOwnership.ownsAny() ? Optional.of(slotOwnership.slots()) : Optional.empty());
     context.send(RecoveryPointCheck.FETCHER.at(self, fetcher), request);
     if (isRepeat) {
       slotOwnership.map().rangesOf(shard).stream()

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,7 +204,10 @@ class LateVoteTest {
     for (int number = 0; number < 100; number++) {
       var request =
           new RecoveryPointCheck.Request(
-              new RecoveryPointCheck.RequestId(0, 0, number), first, RecoveryPointCheck.at(1, 1));
+              new RecoveryPointCheck.RequestId(0, 0, number),
+              first,
+              RecoveryPointCheck.at(1, 1),
+              Optional.empty());
       simulation.contextOf(Shard.at(1, 1)).send(RecoveryPointCheck.FETCHER.at(1), request);
     }
     simulation.runFor(Duration.ofSeconds(1));

@@ -1,8 +1,5 @@
 package dev.piecewise.store.placement;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.TreeSet;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
@@ -11,14 +8,18 @@ import dev.piecewise.store.contracts.placement.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Asks other shards about the {@link LogDependency citations} of a node's restarted replicas. Each
  * of those may cite every shard, so one question serves them all, and a round has a few for each
  * shard however many replicas wait.
  *
- * <p>A shard is not waited for once most of its nodes have stayed silent. It cannot go on from its disks without a {@link RollbackDetector}, which makes the same comparison from the other side.
+ * <p>A shard is not waited for once most of its nodes have stayed silent. It cannot go on from its
+ * disks without a {@link RollbackDetector}, which makes the same comparison from the other side.
  */
 final class DependencyVerifier {
   private static final long SHORTEST_PAUSE_MILLIS = 100;
@@ -54,7 +55,7 @@ final class DependencyVerifier {
   void hear(LogDependency place, int node, Topology topology) {
     if (pauseMillis != 0 && hostsOf(place.shard(), topology).contains(node)) {
       held.computeIfAbsent(place.shard(), _ -> new ArrayList<>()).add(place);
-answered.computeIfAbsent(place.shard(), _ -> new TreeSet<>()).add(node);
+      answered.computeIfAbsent(place.shard(), _ -> new TreeSet<>()).add(node);
     }
   }
 
@@ -63,12 +64,20 @@ answered.computeIfAbsent(place.shard(), _ -> new TreeSet<>()).add(node);
     awaited.replaceAll((group, cited) -> passOn(group, cited, topology, context));
     awaited.values().removeIf(List::isEmpty);
     held.clear();
-    List<LogDependency> origins = awaited.values().stream().flatMap(List::stream).map(LogDependency::origin).distinct().toList();
+    List<LogDependency> origins =
+        awaited.values().stream()
+            .flatMap(List::stream)
+            .map(LogDependency::origin)
+            .distinct()
+            .toList();
     origins.forEach(origin -> ask(origin, topology, context));
     var shards = new TreeSet<>(origins.stream().map(LogDependency::shard).toList());
     rounds.keySet().retainAll(shards);
     answered.keySet().retainAll(shards);
-    shards.forEach(shard -> rounds.merge(shard, 1, (count, _) -> Math.min(count + 1, RollbackDetector.MOST_QUESTIONS)));
+    shards.forEach(
+        shard ->
+            rounds.merge(
+                shard, 1, (count, _) -> Math.min(count + 1, RollbackDetector.MOST_QUESTIONS)));
     if (awaited.isEmpty()) {
       pauseMillis = 0;
     } else {
@@ -77,7 +86,8 @@ answered.computeIfAbsent(place.shard(), _ -> new TreeSet<>()).add(node);
   }
 
   /** Returns what the group still waits for. */
-  private List<LogDependency> passOn(int group, List<LogDependency> cited, Topology topology, Context context) {
+  private List<LogDependency> passOn(
+      int group, List<LogDependency> cited, Topology topology, Context context) {
     Predicate<LogDependency> isSettled = it -> isHeld(it) || isSilent(it.shard(), topology);
     List<LogDependency> shown = cited.stream().filter(isSettled).toList();
     if (shown.isEmpty()) {

@@ -130,7 +130,8 @@ public final class DirectoryProtocol {
    *
    * @param among the shards that are asked; empty for all
    */
-  public record RollbackCheck(List<LogExtent> ends, int node, long round, List<Integer> among) implements ToNodeAgent {
+  public record RollbackCheck(List<LogExtent> ends, int node, long round, List<Integer> among)
+      implements ToNodeAgent {
     public RollbackCheck {
       ends = List.copyOf(ends);
       among = List.copyOf(among);

@@ -286,13 +286,14 @@ public final class NodeAgent implements Machine<Object> {
       }
       case ReplicaLifecycle.RollbackCheckNeeded(LogExtent logExtent) ->
           rollbackDetector.await(logExtent, topology, context);
-case ReplicaLifecycle.DeferredCheckNeeded(LogExtent logExtent, var unchecked) -> rollbackDetector.awaitDeferred(logExtent, unchecked, topology, context);
+      case ReplicaLifecycle.DeferredCheckNeeded(LogExtent logExtent, var unchecked) ->
+          rollbackDetector.awaitDeferred(logExtent, unchecked, topology, context);
       case DirectoryProtocol.RollbackCheckReply rollbackCheckReply ->
           rollbackDetector.hear(rollbackCheckReply, context);
       case DirectoryProtocol.IndirectRollbackCheck(var rollbackCheck, int silent) ->
           rollbackDetector.passOn(rollbackCheck, silent, context);
       case DirectoryProtocol.RollbackCheck check -> {
-var question = new RecoveryPointCheck.Invalidate(check.ends(), check.node(), check.round());
+        var question = new RecoveryPointCheck.Invalidate(check.ends(), check.node(), check.round());
         localReplicas.staying().stream()
             .filter(check::asks)
             .forEach(

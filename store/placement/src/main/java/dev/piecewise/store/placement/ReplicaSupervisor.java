@@ -69,8 +69,9 @@ public final class ReplicaSupervisor implements Machine<Object> {
               new DirectoryProtocol.HeldPosition(place, context.self().node()));
       case Log.RollbackCheckNeeded(var logExtent) ->
           tellHost(new ReplicaLifecycle.RollbackCheckNeeded(logExtent), context);
-      case Log.DeferredCheckNeeded(var logExtent, var unchecked) -> tellHost(new ReplicaLifecycle.DeferredCheckNeeded(logExtent, unchecked), context);
-case Log.RollbackCheckReply it ->
+      case Log.DeferredCheckNeeded(var logExtent, var unchecked) ->
+          tellHost(new ReplicaLifecycle.DeferredCheckNeeded(logExtent, unchecked), context);
+      case Log.RollbackCheckReply it ->
           context.send(
               DirectoryProtocol.HOST.at(it.node()),
               new DirectoryProtocol.RollbackCheckReply(

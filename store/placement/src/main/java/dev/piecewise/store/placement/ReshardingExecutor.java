@@ -247,7 +247,9 @@ final class ReshardingExecutor {
   }
 
   /**
-   * A guest can know of a change that no member does only if most members' disks have gone back, unseen by their marks. Just one is done without, so that those which are can commit nothing by themselves.
+   * A guest can know of a change that no member does only if most members' disks have gone back,
+   * unseen by their marks. Just one is done without, so that those which are can commit nothing by
+   * themselves.
    */
   private Optional<Integer> deadGuestOf(ReplicaGroup move) {
     return move.members().size() < 3

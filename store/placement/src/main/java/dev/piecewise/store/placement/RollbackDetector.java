@@ -1,12 +1,11 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -31,13 +30,15 @@ import java.util.stream.Stream;
  * <p>A leader may yet act on a citation that is on its way, unless it has been told of the canvass.
  * So a shard that has kept running is awaited until its latest leader has answered, or all have.
  *
- * <p>A round also ends after about two seconds. The check is then <em>deferred</em> for the shards that are still awaited, and for those with a restarted replica that objects. The log goes on without sharing a transaction with them, and its leaders ask again.
+ * <p>A round also ends after about two seconds. The check is then <em>deferred</em> for the shards
+ * that are still awaited, and for those with a restarted replica that objects. The log goes on
+ * without sharing a transaction with them, and its leaders ask again.
  */
 final class RollbackDetector {
   /** How often a silent shard is asked before a log goes on without it. */
-static final int MOST_QUESTIONS = 5;
+  static final int MOST_QUESTIONS = 5;
 
-private static final long SHORTEST_PAUSE_MILLIS = 100;
+  private static final long SHORTEST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 800;
 
   /** For each silent node. All its replicas answer by each. */
@@ -65,8 +66,8 @@ private static final long SHORTEST_PAUSE_MILLIS = 100;
 
   private long rounds;
 
-/** How often this round has asked. */
-private int questions;
+  /** How often this round has asked. */
+  private int questions;
 
   /** That of the timer, or 0 between rounds. */
   private long pauseMillis;
@@ -105,7 +106,10 @@ private int questions;
     context.send(
         DirectoryProtocol.HOST.at(silent),
         new DirectoryProtocol.RollbackCheck(
-            rollbackCheck.ends(), context.self().node(), rollbackCheck.round(), rollbackCheck.among()));
+            rollbackCheck.ends(),
+            context.self().node(),
+            rollbackCheck.round(),
+            rollbackCheck.among()));
   }
 
   void hear(DirectoryProtocol.RollbackCheckReply answer, Context context) {
@@ -144,7 +148,8 @@ private int questions;
 
   private void conclude(Topology topology, Context context) {
     List<ReplicaGroup> asked = asked(topology);
-    List<ReplicaGroup> silent = asked.stream().filter(it -> awaitedOf(it, topology).findAny().isPresent()).toList();
+    List<ReplicaGroup> silent =
+        asked.stream().filter(it -> awaitedOf(it, topology).findAny().isPresent()).toList();
     ends.forEach(
         (shard, question) -> {
           if (missingWrites.contains(shard)) {
@@ -152,14 +157,18 @@ private int questions;
           } else if (silent.stream().anyMatch(it -> question.cannotDefer(it, topology))) {
             queued.put(shard, question);
           } else {
-            List<ReplicaGroup> undecided = asked.stream().filter(it -> silent.contains(it) || objects(it.id(), shard)).toList();
+            List<ReplicaGroup> undecided =
+                asked.stream()
+                    .filter(it -> silent.contains(it) || objects(it.id(), shard))
+                    .toList();
             question.answer(false, undecided, topology, context);
           }
         });
   }
 
   private boolean objects(int objector, int shard) {
-    return heard.containsKey(objector) && heard.get(objector).values().stream().anyMatch(it -> it.against().contains(shard));
+    return heard.containsKey(objector)
+        && heard.get(objector).values().stream().anyMatch(it -> it.against().contains(shard));
   }
 
   private void begin(Topology topology, Context context) {
@@ -179,7 +188,10 @@ private int questions;
   }
 
   private List<Integer> awaited(Topology topology) {
-    return asked(topology).stream().flatMap(shard -> awaitedOf(shard, topology)).distinct().toList();
+    return asked(topology).stream()
+        .flatMap(shard -> awaitedOf(shard, topology))
+        .distinct()
+        .toList();
   }
 
   private Stream<Integer> awaitedOf(ReplicaGroup shard, Topology topology) {
@@ -250,7 +262,9 @@ private int questions;
 
   private DirectoryProtocol.RollbackCheck question(Topology topology, Context context) {
     return new DirectoryProtocol.RollbackCheck(
-        ends.values().stream().map(RollbackQuestion::extent).toList(), context.self().node(), round,
+        ends.values().stream().map(RollbackQuestion::extent).toList(),
+        context.self().node(),
+        round,
         isForAnElection() ? List.of() : asked(topology).stream().map(ReplicaGroup::id).toList());
   }
 

@@ -1,15 +1,16 @@
 package dev.piecewise.store.placement;
 
-import java.util.List;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
-import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import java.util.List;
 import java.util.Optional;
+
 /**
  * What one log asks of a {@link RollbackDetector}, and how it is told the outcome.
  *
@@ -28,10 +29,12 @@ record RollbackQuestion(LogExtent extent, List<SlotRange> deferred) {
 
   /** Whether this is the other side of a split in progress. Both might serve the same slots. */
   boolean cannotDefer(ReplicaGroup silent, Topology topology) {
-    return isForElection() && splitWith(silent, topology).orElse(null) instanceof ReplicaGroup.Receiving;
+    return isForElection()
+        && splitWith(silent, topology).orElse(null) instanceof ReplicaGroup.Receiving;
   }
 
-  void answer(boolean missesWrites, List<ReplicaGroup> undecided, Topology topology, Context context) {
+  void answer(
+      boolean missesWrites, List<ReplicaGroup> undecided, Topology topology, Context context) {
     int node = context.self().node();
     int shard = extent.shard();
     var log = Log.REPLICA.at(node, ReplicaGroup.nameOf(shard));
@@ -51,18 +54,27 @@ record RollbackQuestion(LogExtent extent, List<SlotRange> deferred) {
     List<SlotRange> left = deferred.stream().filter(it -> overlapsAny(it, unchecked)).toList();
     context.send(log, new Log.DeferredCheckResult(origin, missesWrites, left));
     if (!missesWrites) {
-      context.send(RecoveryPointCheck.at(node, shard), new RecoveryPointCheck.Compared(origin, left));
+      context.send(
+          RecoveryPointCheck.at(node, shard), new RecoveryPointCheck.Compared(origin, left));
     }
   }
 
   private Optional<ReplicaGroup.Birth> splitWith(ReplicaGroup other, Topology topology) {
     return birthOf(other)
         .filter(it -> it.parent() == extent.shard())
-        .or(() -> topology.group(extent.shard()).flatMap(RollbackQuestion::birthOf).filter(it -> it.parent() == other.id()));
+        .or(
+            () ->
+                topology
+                    .group(extent.shard())
+                    .flatMap(RollbackQuestion::birthOf)
+                    .filter(it -> it.parent() == other.id()));
   }
 
   private static Optional<ReplicaGroup.Birth> birthOf(ReplicaGroup group) {
-    return group.task().filter(ReplicaGroup.Birth.class::isInstance).map(ReplicaGroup.Birth.class::cast);
+    return group
+        .task()
+        .filter(ReplicaGroup.Birth.class::isInstance)
+        .map(ReplicaGroup.Birth.class::cast);
   }
 
   /** A child may have its slots before the topology shows that. */

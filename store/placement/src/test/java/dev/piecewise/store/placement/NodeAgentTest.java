@@ -1,6 +1,5 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Context;
@@ -12,6 +11,7 @@ import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -116,7 +116,8 @@ class NodeAgentTest {
     answer(nodeAgent, 3, false, END.shard());
     assertThat(outcomeAfterAPause(nodeAgent)).isEmpty();
     answer(nodeAgent, 4, false, END.shard());
-assertThat(outcomeAfterAPause(nodeAgent)).contains(new Log.RollbackCheckResult(END, false, List.of(SlotRange.ALL)));
+    assertThat(outcomeAfterAPause(nodeAgent))
+        .contains(new Log.RollbackCheckResult(END, false, List.of(SlotRange.ALL)));
   }
 
   /** The commit may have been on the silent one, and on a disk that has gone back. */

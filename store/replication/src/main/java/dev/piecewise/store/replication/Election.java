@@ -1,11 +1,11 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -87,8 +87,8 @@ final class Election {
     contradicted = false;
     self.endResuming();
     unchallenged = false;
-unchecked = List.of();
-enter(Phase.WAITING);
+    unchecked = List.of();
+    enter(Phase.WAITING);
     retryMillis = timing.retry().toMillis();
   }
 
@@ -179,7 +179,8 @@ enter(Phase.WAITING);
     return restsOnDisksAlone()
         && !(self.isListed()
             && voters().stream()
-                .allMatch(it -> it.listed() && it.hosts().stream().allMatch(this::isInFavourOrDemoted)));
+                .allMatch(
+                    it -> it.listed() && it.hosts().stream().allMatch(this::isInFavourOrDemoted)));
   }
 
   private boolean isInFavourOrDemoted(int node) {
@@ -210,7 +211,7 @@ enter(Phase.WAITING);
       context.mark("another shard depends on what the log lacks");
     } else if (self.isResuming() && self.citableEnd().equals(Optional.of(outcome.end()))) {
       unchallenged = true;
-unchecked = outcome.unchecked();
+      unchecked = outcome.unchecked();
       // The cited shards' disks may have gone back since it last asked.
       log.citations().doubt();
       onStandingChanged(context);

@@ -157,7 +157,9 @@ final class FollowerProgress {
     return silentBeats >= settings.timing().silentBeats() + settings.retention().graceBeats();
   }
 
-  /** Whether it has been unreachable for so long that the others should not need it for a restart. */
+  /**
+   * Whether it has been unreachable for so long that the others should not need it for a restart.
+   */
   boolean isAbsent() {
     int beats = settings.timing().demotionBeats();
     return beats > 0 && silentBeats >= settings.timing().silentBeats() + beats;

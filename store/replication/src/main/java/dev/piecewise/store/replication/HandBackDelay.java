@@ -1,8 +1,11 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.store.contracts.log.Log;
+
 /**
- * How long a replica, as the leader, waits before it hands the lead back to the preferred member. One with a slow disk keeps up, but loses the election that it is handed. So each attempt doubles the wait, until that member has been seen to lead.
+ * How long a replica, as the leader, waits before it hands the lead back to the preferred member.
+ * One with a slow disk keeps up, but loses the election that it is handed. So each attempt doubles
+ * the wait, until that member has been seen to lead.
  */
 final class HandBackDelay {
   private final ReplicationSettings.Timing timing;

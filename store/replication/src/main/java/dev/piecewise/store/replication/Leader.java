@@ -1,12 +1,12 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.log.LogDependency;
-import dev.piecewise.store.contracts.shard.SlotRange;
 import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.replication.RaftEntry.Command;
 import dev.piecewise.store.replication.RaftEntry.Configuration;
 import java.util.ArrayList;
@@ -36,7 +36,12 @@ final class Leader {
 
   private long roundConfirmed;
 
-  Leader(ReplicationSettings settings, ReplicaState self, StoredLog log, LogApplier client, HandBackDelay handBackDelay) {
+  Leader(
+      ReplicationSettings settings,
+      ReplicaState self,
+      StoredLog log,
+      LogApplier client,
+      HandBackDelay handBackDelay) {
     this.timing = settings.timing();
     this.self = self;
     this.log = log;
@@ -242,9 +247,9 @@ final class Leader {
       progressTracker.all().forEach(followerProgress -> followerProgress.beat(news, context));
       proposalThrottle.beat(progressTracker.bytesPerBeat());
       appendProposals(context);
-demoteTheAbsent(context);
-askForDeferredCheck(context);
-context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
+      demoteTheAbsent(context);
+      askForDeferredCheck(context);
+      context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
     } else if (!client.isWhole()) {
       context.mark("lead left to a deputy");
     }
@@ -264,7 +269,8 @@ context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
     List<SlotRange> unchecked = log.lastMark().unchecked();
     if (!unchecked.isEmpty()) {
       LogDependency endless = self.citableEnd().orElseThrow().at(Long.MAX_VALUE, Long.MAX_VALUE);
-      context.send(context.self(Log.OWNER), new Log.DeferredCheckNeeded(log.extentTo(endless), unchecked));
+      context.send(
+          context.self(Log.OWNER), new Log.DeferredCheckNeeded(log.extentTo(endless), unchecked));
     }
   }
 
@@ -357,7 +363,8 @@ context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
         members,
         log.lastMark().registrations(),
         log.history(),
-        log.cited(), log.lastMark().unchecked());
+        log.cited(),
+        log.lastMark().unchecked());
   }
 
   private void append(Configuration configuration, Context context) {

@@ -139,7 +139,11 @@ final class LogApplier {
     if (open && !reigning && applied == log.positionAt(log.lastIndex())) {
       reigning = true;
       var start =
-          new LeadershipStart(log.end(group).orElseThrow(), log.cited(), log.history().forcedAt(), log.lastMark().unchecked());
+          new LeadershipStart(
+              log.end(group).orElseThrow(),
+              log.cited(),
+              log.history().forcedAt(),
+              log.lastMark().unchecked());
       tell(new Log.BecameLeader(++reigns, start), context);
     }
   }

@@ -15,10 +15,12 @@ import java.util.stream.Stream;
  * @param outgoing the previous voters while a change is under way, when a quorum of each list is
  *     needed (joint consensus, §4.3); otherwise empty
  * @param epoch that of the client's request which named these voters
- * @param requested what that request named, while one of those nodes is demoted to a learner; otherwise empty
+ * @param requested what that request named, while one of those nodes is demoted to a learner;
+ *     otherwise empty
  */
-public record Membership(List<Integer> voters, List<Integer> outgoing, long epoch, List<Integer> requested) {
-/** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
+public record Membership(
+    List<Integer> voters, List<Integer> outgoing, long epoch, List<Integer> requested) {
+  /** What an empty disk knows. It has no quorum, so an empty disk never founds a group. */
   static final Membership UNKNOWN = of(List.of());
 
   public Membership {
@@ -115,6 +117,8 @@ public record Membership(List<Integer> voters, List<Integer> outgoing, long epoc
 
   @Override
   public String toString() {
-    return (isChanging() ? outgoing + "->" : "") + voters + (requested.isEmpty() ? "" : " of " + requested);
+    return (isChanging() ? outgoing + "->" : "")
+        + voters
+        + (requested.isEmpty() ? "" : " of " + requested);
   }
 }

@@ -43,14 +43,15 @@ final class ProgressTracker {
   void track(List<Integer> learners, Context context) {
     for (FollowerProgress followerProgress : List.copyOf(all())) {
       if (!log.members().includes(followerProgress.node())
-          && !log.members().isDemoted(followerProgress.node()) && !learners.contains(followerProgress.node())) {
+          && !log.members().isDemoted(followerProgress.node())
+          && !learners.contains(followerProgress.node())) {
         all.remove(followerProgress);
         followerProgress.unwatch(context);
       }
     }
     log.members().everyone().forEach(node -> add(node, context));
     log.members().requested().forEach(node -> add(node, context));
-learners.forEach(node -> add(node, context));
+    learners.forEach(node -> add(node, context));
   }
 
   /** The highest number that a quorum has reached, where the leader itself has reached one. */

@@ -1,10 +1,10 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,11 +40,13 @@ public sealed interface RaftEntry {
       Membership members,
       List<IncarnationRecord> registrations,
       RecoveryHistory history,
-      List<LogDependency> cited, List<SlotRange> unchecked) implements RaftEntry {
+      List<LogDependency> cited,
+      List<SlotRange> unchecked)
+      implements RaftEntry {
     public Configuration {
       registrations = List.copyOf(registrations);
       cited = List.copyOf(cited);
-unchecked = List.copyOf(unchecked);
+      unchecked = List.copyOf(unchecked);
     }
 
     /** A mark of a log that cites nothing. */
@@ -91,11 +93,19 @@ unchecked = List.copyOf(unchecked);
               context.clockMillis(),
               forced);
       return new Configuration(
-          index, term, position, members, registrations, history.then(recoveryPoint), cited, unchecked);
+          index,
+          term,
+          position,
+          members,
+          registrations,
+          history.then(recoveryPoint),
+          cited,
+          unchecked);
     }
 
     Configuration withUnchecked(List<SlotRange> slots) {
-      return new Configuration(index, term, position, members, registrations, history, cited, slots);
+      return new Configuration(
+          index, term, position, members, registrations, history, cited, slots);
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */

@@ -15,7 +15,9 @@ import java.util.List;
  * <p>A joint mark cannot be taken back, and stops the log unless the new members have a quorum. So
  * it waits until a quorum of them has acknowledged a mark from after the request.
  *
- * <p>A member of three that has long been silent is demoted to a learner by the same two steps, and promoted once it has caught up. Every commit is then on both of the others, so they may restart without it.
+ * <p>A member of three that has long been silent is demoted to a learner by the same two steps, and
+ * promoted once it has caught up. Every commit is then on both of the others, so they may restart
+ * without it.
  */
 final class Reconfiguration {
   /** With more members, a quorum of those that are left might be no majority of all. */
@@ -37,7 +39,10 @@ final class Reconfiguration {
   private boolean keepsLead;
 
   Reconfiguration(
-      HandBackDelay handBackDelay, ReplicaState self, StoredLog log, ProgressTracker progressTracker) {
+      HandBackDelay handBackDelay,
+      ReplicaState self,
+      StoredLog log,
+      ProgressTracker progressTracker) {
     this.handBackDelay = handBackDelay;
     this.self = self;
     this.log = log;
@@ -63,7 +68,7 @@ final class Reconfiguration {
   void finish() {
     wanted = List.of();
     steadyBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
-keepsLead = false;
+    keepsLead = false;
   }
 
   void keepLead(boolean keep) {
@@ -90,11 +95,15 @@ keepsLead = false;
       return members.changed();
     }
     if (!wanted.isEmpty() && isReadyForWanted()) {
-      List<Integer> voters = wanted.stream().filter(node -> !members.isDemoted(node) || isInStep(node)).toList();
+      List<Integer> voters =
+          wanted.stream().filter(node -> !members.isDemoted(node) || isInStep(node)).toList();
       return members.changingTo(voters, wanted).since(wantedEpoch);
     }
     List<Integer> requested = members.requested();
-    boolean isBack = !requested.isEmpty() && members.includes(self.node()) && requested.stream().allMatch(this::isInStep);
+    boolean isBack =
+        !requested.isEmpty()
+            && members.includes(self.node())
+            && requested.stream().allMatch(this::isInStep);
     return isBack ? members.changingTo(requested, requested) : null;
   }
 
@@ -107,19 +116,27 @@ keepsLead = false;
         || members.assigned().size() != DEMOTING_SIZE) {
       return null;
     }
-    List<Integer> present = members.voters().stream().filter(node -> node == self.node() || !progressTracker.at(node).isAbsent()).toList();
-    boolean due = present.size() == DEMOTING_SIZE - 1 && !present.equals(members.voters()) && present.stream().allMatch(this::isInStep);
+    List<Integer> present =
+        members.voters().stream()
+            .filter(node -> node == self.node() || !progressTracker.at(node).isAbsent())
+            .toList();
+    boolean due =
+        present.size() == DEMOTING_SIZE - 1
+            && !present.equals(members.voters())
+            && present.stream().allMatch(this::isInStep);
     return due ? members.changingTo(present, members.voters()) : null;
   }
 
   private boolean isReadyForWanted() {
     Membership members = log.members();
-    return members.includes(self.node()) && wanted.stream()
-                .allMatch(
-                    node ->
-                        members.includes(node) || (members.isDemoted(node) && wanted.size() == DEMOTING_SIZE) || progressTracker.at(node).keepsUpWith(log.commitIndex()))
-            && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
-    
+    return members.includes(self.node())
+        && wanted.stream()
+            .allMatch(
+                node ->
+                    members.includes(node)
+                        || (members.isDemoted(node) && wanted.size() == DEMOTING_SIZE)
+                        || progressTracker.at(node).keepsUpWith(log.commitIndex()))
+        && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
   }
 
   /** Whom to hand over to now that this leader is no longer a member, or {@code NOBODY}. */
@@ -140,7 +157,7 @@ keepsLead = false;
   int preferredIfReady() {
     FollowerProgress preferred = progressTracker.at(log.members().voters().getFirst());
     int handBackBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
-if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
+    if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
       steadyBeats = 0;
       return NOBODY;
     }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.replication;
 
-import java.util.function.Function;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -93,7 +93,8 @@ public record RecoveryHistory(List<RecoveryPoint> origins) {
         end,
         origins.stream()
             .limit(origins.size() - 1)
-            .map(it -> new LogDependency(end.shard(), it.index(), it.incarnation(), 0, 0)).map(reachSince)
+            .map(it -> new LogDependency(end.shard(), it.index(), it.incarnation(), 0, 0))
+            .map(reachSince)
             .toList(),
         Math.max(remembered, forcedAt()));
   }

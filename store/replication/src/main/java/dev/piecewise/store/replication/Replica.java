@@ -28,7 +28,7 @@ public final class Replica implements Machine<Object> {
   private StoredLog log;
   private LogApplier client;
   private Election election;
-private HandBackDelay handBackDelay;
+  private HandBackDelay handBackDelay;
 
   // At most one of these is set.
   private Leader leader;
@@ -67,7 +67,9 @@ private HandBackDelay handBackDelay;
         log.isCopied(),
         !self.floor().isWithin(log),
         election.isContradicted(),
-        uncorroborated(), log.lastMark().unchecked(), !client.isWhole(),
+        uncorroborated(),
+        log.lastMark().unchecked(),
+        !client.isWhole(),
         restart != null,
         log.members(),
         log.lastMark().registrations(),
@@ -125,7 +127,7 @@ private HandBackDelay handBackDelay;
     client = new LogApplier(settings, log);
     election = new Election(settings.timing(), self, log);
     handBackDelay = new HandBackDelay(settings.timing());
-restart = ForcedRestart.resume(self, log, client, context.disk());
+    restart = ForcedRestart.resume(self, log, client, context.disk());
     if (restart == null) {
       election.start(context);
     }
@@ -227,7 +229,7 @@ restart = ForcedRestart.resume(self, log, client, context.disk());
       case Log.VerifyDependency(var origin, int node) -> {
         if (log.members().includes(self.node())) {
           LogDependency held = log.reachSince(origin).orElse(LogDependency.startOf(group));
-context.send(context.self(Log.OWNER), new Log.HeldPosition(held, node));
+          context.send(context.self(Log.OWNER), new Log.HeldPosition(held, node));
         }
       }
       case Log.DependenciesVerified(var cited) -> {
@@ -253,7 +255,7 @@ context.send(context.self(Log.OWNER), new Log.HeldPosition(held, node));
       }
       case Log.RollbackCheckResult outcome -> election.onCanvassed(outcome, context);
       case Log.DeferredCheckResult outcome -> onDeferredCheck(outcome, context);
-case Log.ForceIfUnchanged(long term, long stored, var order) -> {
+      case Log.ForceIfUnchanged(long term, long stored, var order) -> {
         if (stored == log.positionAt(log.lastIndex()) && (order.salvage() || term == self.term())) {
           force(order, context);
         }
@@ -401,8 +403,8 @@ case Log.ForceIfUnchanged(long term, long stored, var order) -> {
       Require.that(leader == null, "a term has one leader");
       election.end();
       self.endRecovery();
-handBackDelay.onLedBy(sender);
-follower = new Follower(self, log, client, sender);
+      handBackDelay.onLedBy(sender);
+      follower = new Follower(self, log, client, sender);
       context.onSuspicion(sender, Plain.LEADER_SUSPECTED);
     }
     Require.that(follower.leader() == sender, "a term has one leader");
@@ -422,12 +424,12 @@ follower = new Follower(self, log, client, sender);
   private void leadIf(boolean won, Context context) {
     if (won) {
       var voters = election.voters();
-var unchecked = election.unchecked();
+      var unchecked = election.unchecked();
       election.end();
       context.cancel(Plain.TIMEOUT);
       context.mark("elected");
       leader = new Leader(settings, self, log, client, handBackDelay);
-leader.begin(voters, unchecked, context);
+      leader.begin(voters, unchecked, context);
       if (log.history().origins().size() > 1) {
         context.send(context.self(Log.OWNER), new Log.RecoveredFromDisks(log.history().origins()));
       }
@@ -452,7 +454,7 @@ leader.begin(voters, unchecked, context);
   private void handOverTo(int successor, Context context) {
     if (successor != NOBODY) {
       context.mark("lead handed over");
-handBackDelay.onHandedTo(successor);
+      handBackDelay.onHandedTo(successor);
       self.send(successor, new Raft.TimeoutNow(self.term()), context);
       dropRole(context);
       client.follow(NOBODY, context);

@@ -1,7 +1,7 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,7 +40,8 @@ public record ReplicaStatus(
     boolean copied,
     boolean belowFloor,
     boolean contradicted,
-    List<Integer> uncorroborated, List<SlotRange> unchecked,
+    List<Integer> uncorroborated,
+    List<SlotRange> unchecked,
     boolean fetching,
     boolean forcing,
     Membership members,

@@ -13,7 +13,10 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             Duration.ofSeconds(2),
             Duration.ofMillis(100),
             Duration.ofMillis(10),
-            4, 10, 6, 20),
+            4,
+            10,
+            6,
+            20),
         new Batching(256, 64 << 10, 16, 4 * Log.PACE, 1 << 20, 64),
         new Retention(64, 64L << 20, Long.MAX_VALUE, 20));
   }
@@ -30,7 +33,10 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             timing.patience,
             timing.retry,
             timing.gathering,
-            timing.silentBeats, beats, timing.handBackDoublings, timing.demotionBeats));
+            timing.silentBeats,
+            beats,
+            timing.handBackDoublings,
+            timing.demotionBeats));
   }
 
   public ReplicationSettings with(Timing other) {
@@ -54,7 +60,8 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
    * @param handBackBeats for how many heartbeats the preferred leader must keep up before it is
    *     handed the lead; 0 for never
    * @param handBackDoublings how often that is doubled, while it fails to take the lead
-   * @param demotionBeats for how many heartbeats a follower must stay unreachable before it is demoted to a learner; 0 for never
+   * @param demotionBeats for how many heartbeats a follower must stay unreachable before it is
+   *     demoted to a learner; 0 for never
    */
   public record Timing(
       Duration heartbeat,
@@ -62,7 +69,9 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
       Duration retry,
       Duration gathering,
       int silentBeats,
-      int handBackBeats, int handBackDoublings, int demotionBeats) {}
+      int handBackBeats,
+      int handBackDoublings,
+      int demotionBeats) {}
 
   /**
    * @param entries the most in one message

@@ -1,10 +1,10 @@
 package dev.piecewise.store.replication;
 
-import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.replication.RaftEntry.Command;
 import dev.piecewise.store.replication.RaftEntry.Configuration;
@@ -448,7 +448,9 @@ final class StoredLog {
         positionAt(index),
         before.members(),
         before.registrations(),
-        before.history(), cited(), before.unchecked());
+        before.history(),
+        cited(),
+        before.unchecked());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */

@@ -1,17 +1,21 @@
 package dev.piecewise.store.admin;
 
-import java.nio.file.Path;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import dev.piecewise.cli.TestCluster;
-import dev.piecewise.store.client.Reply;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.set;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** A restart waits for the shard's own voters and for the record of their disks, and for nothing else. */
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A restart waits for the shard's own voters and for the record of their disks, and for nothing
+ * else.
+ */
 class LocalRestartTest {
   private static final String ON_SHARD_0 = "b";
   private static final String ON_SHARD_1 = "a";
@@ -82,7 +86,9 @@ class LocalRestartTest {
 
   private static void setBoth(TestCluster cluster, String value) throws IOException {
     try (var client = cluster.connect(0)) {
-      assertThat(PlacementTest.insist(client, "MSET", ON_SHARD_0, value, ON_SHARD_1, value)).as(cluster::describe).isEqualTo(new Reply.Status("OK"));
+      assertThat(PlacementTest.insist(client, "MSET", ON_SHARD_0, value, ON_SHARD_1, value))
+          .as(cluster::describe)
+          .isEqualTo(new Reply.Status("OK"));
     }
   }
 }

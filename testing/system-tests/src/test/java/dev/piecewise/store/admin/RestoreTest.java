@@ -55,7 +55,8 @@ class RestoreTest {
         putBackWitness("monday");
       } else {
         all.forEach(cluster::start);
-        assertRefuses(cluster, "GET", ON_SHARD_0); recover(cluster);
+        assertRefuses(cluster, "GET", ON_SHARD_0);
+        recover(cluster);
       }
       startAll(cluster);
       write(cluster, 0);

@@ -13,7 +13,10 @@ import java.util.List;
  * @param unchecked see {@link Log.RollbackCheckResult#unchecked}
  */
 public record LeadershipStart(
-    LogDependency position, List<LogDependency> dependencies, long forcedAt, List<SlotRange> unchecked) {
+    LogDependency position,
+    List<LogDependency> dependencies,
+    long forcedAt,
+    List<SlotRange> unchecked) {
   public LeadershipStart {
     dependencies = List.copyOf(dependencies);
     unchecked = List.copyOf(unchecked);

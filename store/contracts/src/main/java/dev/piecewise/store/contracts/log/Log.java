@@ -1,8 +1,8 @@
 package dev.piecewise.store.contracts.log;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.List;
 
 /**
@@ -236,9 +236,12 @@ public final class Log {
   /**
    * From the owner: the outcome of {@link RollbackCheckNeeded}.
    *
-   * @param unchecked the slots of the shards that could not say. The log goes on, but its client must share no transaction with them until a {@link DeferredCheckResult} omits them
+   * @param unchecked the slots of the shards that could not say. The log goes on, but its client
+   *     must share no transaction with them until a {@link DeferredCheckResult} omits them
    */
-  public record RollbackCheckResult(LogDependency end, boolean missesWrites, List<SlotRange> unchecked) implements Request, DependencyMessage {
+  public record RollbackCheckResult(
+      LogDependency end, boolean missesWrites, List<SlotRange> unchecked)
+      implements Request, DependencyMessage {
     public RollbackCheckResult {
       unchecked = List.copyOf(unchecked);
     }
@@ -250,7 +253,9 @@ public final class Log {
   }
 
   /** From the owner: the outcome of {@link DeferredCheckNeeded}, for the log under this origin. */
-  public record DeferredCheckResult(LogDependency origin, boolean missesWrites, List<SlotRange> unchecked) implements Request, DependencyMessage {
+  public record DeferredCheckResult(
+      LogDependency origin, boolean missesWrites, List<SlotRange> unchecked)
+      implements Request, DependencyMessage {
     public DeferredCheckResult {
       unchecked = List.copyOf(unchecked);
     }
@@ -281,7 +286,10 @@ public final class Log {
     }
   }
 
-  /** A member's answer to {@link VerifyDependency}: the last place that it holds, or else its log's start. */
+  /**
+   * A member's answer to {@link VerifyDependency}: the last place that it holds, or else its log's
+   * start.
+   */
   public record HeldPosition(LogDependency place, int node) implements ToOwner, DependencyMessage {}
 
   /**
@@ -301,8 +309,12 @@ public final class Log {
    */
   public record RollbackCheckNeeded(LogExtent reach) implements ToOwner, DependencyMessage {}
 
-  /** At each heartbeat: the replica leads a log that has yet to be compared with these slots' shards. */
-  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked) implements ToOwner, DependencyMessage {
+  /**
+   * At each heartbeat: the replica leads a log that has yet to be compared with these slots'
+   * shards.
+   */
+  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked)
+      implements ToOwner, DependencyMessage {
     public DeferredCheckNeeded {
       unchecked = List.copyOf(unchecked);
     }

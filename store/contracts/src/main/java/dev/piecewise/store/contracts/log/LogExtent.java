@@ -13,17 +13,13 @@ public record LogExtent(LogDependency end, List<LogDependency> earlier, long exc
     earlier = List.copyOf(earlier);
   }
 
-  
-
   public int shard() {
     return end.shard();
   }
 
-  
   public boolean lacks(LogDependency place) {
     return end.origin().equals(place.origin())
         ? !end.covers(place)
-        : place.originIndex() >= excusedBelow
-            && earlier.stream().noneMatch(it -> it.covers(place));
+        : place.originIndex() >= excusedBelow && earlier.stream().noneMatch(it -> it.covers(place));
   }
 }

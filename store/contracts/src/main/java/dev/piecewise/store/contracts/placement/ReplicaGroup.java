@@ -41,7 +41,8 @@ public record ReplicaGroup(
    * @param guests the other nodes that this move has ever aimed at, and the log may count on
    * @param dead a guest that has died, and whose vote restarted members do without
    */
-  public record Moving(List<Integer> to, List<Integer> guests, Optional<Integer> dead) implements Task {
+  public record Moving(List<Integer> to, List<Integer> guests, Optional<Integer> dead)
+      implements Task {
     public Moving {
       to = List.copyOf(to);
       guests = List.copyOf(guests);

@@ -1,9 +1,9 @@
 package dev.piecewise.store.contracts.placement;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
 
@@ -72,7 +72,8 @@ public final class ReplicaLifecycle {
   public record RollbackCheckNeeded(LogExtent reach) implements ToNodeAgent {}
 
   /** The replica leads, and has yet to hear the same of the shards that have these slots. */
-  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked) implements ToNodeAgent {
+  public record DeferredCheckNeeded(LogExtent reach, List<SlotRange> unchecked)
+      implements ToNodeAgent {
     public DeferredCheckNeeded {
       unchecked = List.copyOf(unchecked);
     }

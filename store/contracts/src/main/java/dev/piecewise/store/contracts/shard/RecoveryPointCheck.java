@@ -1,12 +1,12 @@
 package dev.piecewise.store.contracts.shard;
 
-import java.util.Optional;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a shard's leader finds out that a {@link LogDependency} is under the recovery point which the
@@ -40,7 +40,9 @@ public final class RecoveryPointCheck {
    *
    * @param slots the asker's. The origin of a shard that has them unchecked is left out
    */
-  public record Request(RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker, Optional<SlotRange> slots) implements ToFetcher {
+  public record Request(
+      RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker, Optional<SlotRange> slots)
+      implements ToFetcher {
     public Request {
       shards = List.copyOf(shards);
     }
@@ -60,9 +62,12 @@ public final class RecoveryPointCheck {
   /**
    * From a leader that still led after it was asked.
    *
-   * @param unchecked the shards of these slots must not depend on this origin yet, or they would forget what they depend on under earlier ones
+   * @param unchecked the shards of these slots must not depend on this origin yet, or they would
+   *     forget what they depend on under earlier ones
    */
-  public record Answer(long incarnation, long number, LogDependency origin, List<SlotRange> unchecked) implements ToFetcher {
+  public record Answer(
+      long incarnation, long number, LogDependency origin, List<SlotRange> unchecked)
+      implements ToFetcher {
     public Answer {
       unchecked = List.copyOf(unchecked);
     }
@@ -82,7 +87,10 @@ public final class RecoveryPointCheck {
     }
   }
 
-  /** From the host: under this origin, the log has been compared with all shards but those of these slots. */
+  /**
+   * From the host: under this origin, the log has been compared with all shards but those of these
+   * slots.
+   */
   public record Compared(LogDependency origin, List<SlotRange> unchecked) implements Message {
     public Compared {
       unchecked = List.copyOf(unchecked);

@@ -34,7 +34,8 @@ public final class RaftPieces {
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
   /** The same, and a follower is demoted after a short silence, and a failed hand-back counts. */
-  public static final ReplicationSettings DEMOTING = TINY.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 1));
+  public static final ReplicationSettings DEMOTING =
+      TINY.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 1));
 
   /** The checker copies no folder, so every disk stays in one place. */
   private static final long PLACE = 0;

@@ -77,7 +77,9 @@ final class RaftStates {
     }
     Predicate<ReplicaStatus> caughtUp =
         each ->
-            each.trusted() && leader.members().includes(each.node()) && each.leader() == leader.node()
+            each.trusted()
+                && leader.members().includes(each.node())
+                && each.leader() == leader.node()
                 && each.commitIndex() == leader.lastIndex()
                 && client.applied(each.node()) == client.highestApplied();
     return leader.members().assigned().stream()

@@ -16,7 +16,8 @@ public final class ReplicationChecks implements Suite {
     return Stream.of(
             RaftRandomChecks.all(),
             RaftExhaustiveChecks.all(),
-            DamageChecks.all(), DemotionChecks.all(),
+            DamageChecks.all(),
+            DemotionChecks.all(),
             RetirementChecks.all(),
             DuplicateIdChecks.all(),
             ForcedRestartChecks.all())

@@ -232,7 +232,7 @@ final class AdminCommands implements AutoCloseable {
     boolean isOld = log.belowFloor() || log.contradicted();
     if (log.trusted() && !(isOld && log.leader() == Log.NOBODY) && log.uncorroborated().isEmpty()) {
       State whole = log.members().isLearner(log.node()) ? State.LEARNER : State.CAUGHT_UP;
-return log.fetching() ? State.COPYING : whole;
+      return log.fetching() ? State.COPYING : whole;
     }
     if (log.refilling()) {
       return log.copied() ? State.COPIED_LOG : State.NO_LOG;

@@ -102,8 +102,9 @@ public record NodeReport(
       RESTARTED,
       /** It is copying another replica's table, or needs to. */
       COPYING,
-/** It was away for so long that the others went on without its vote. */
-LEARNER, CAUGHT_UP
+      /** It was away for so long that the others went on without its vote. */
+      LEARNER,
+      CAUGHT_UP
     }
 
     public boolean caughtUp() {

@@ -69,7 +69,9 @@ public record TopologyReport(
     var guests = new ArrayList<Guest>();
     for (ReplicaGroup replicaGroup : topology.groups()) {
       if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Moving moving) {
-        topology.remaining(moving.guests()).stream().filter(replicaGroup.electors()::contains).forEach(node -> guests.add(new Guest(replicaGroup.id(), node)));
+        topology.remaining(moving.guests()).stream()
+            .filter(replicaGroup.electors()::contains)
+            .forEach(node -> guests.add(new Guest(replicaGroup.id(), node)));
       }
       if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Receiving(int parent, int at)) {
         children.add(new Child(replicaGroup.id(), parent, at, replicaGroup.members()));

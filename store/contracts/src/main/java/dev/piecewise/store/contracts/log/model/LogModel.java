@@ -154,7 +154,8 @@ public final class LogModel implements SharedModel<Log.Request> {
       case Log.VerifyDependency _,
           Log.DependenciesVerified _,
           Log.RollbackCheck _,
-          Log.RollbackCheckResult _, Log.DeferredCheckResult _ -> {}
+          Log.RollbackCheckResult _,
+          Log.DeferredCheckResult _ -> {}
       case Log.ForceRestart _, Log.ForceIfUnchanged _ ->
           throw new UnexpectedInput("no promise spans a forced restart");
       case Log.Retire _ -> replica.retiring = true;
