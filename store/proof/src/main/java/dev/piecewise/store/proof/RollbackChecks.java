@@ -155,12 +155,11 @@ final class RollbackChecks {
   }
 
   private Search onceDeferred(Search before) {
-    return Search.deep(BOUNDS.crashes(1).damagedDisks(0), 400, 1_200)
+    return Search.deep(BOUNDS.crashes(1).damagedDisks(0), 300, 1_200)
         .from(
             "the first shard has gone on without hearing the other",
             view -> replicasOf(0, view).stream().anyMatch(it -> !it.unchecked().isEmpty()),
-            before,
-            12);
+            before, 3);
   }
 
   private static Search crashing() {

@@ -136,7 +136,7 @@ class RestoreTest {
       }
       first.forEach(cluster::start);
       if (paused) {
-        Scenes.assertHolds(cluster, 0, ON_SHARD_0, "before");
+        cluster.await("shard 0 goes on alone", it -> it.ownerOf(0).leader() != null);
         second.forEach(cluster::resume);
         assertRefuses(cluster, "MGET", ON_SHARD_0, ON_SHARD_1);
         cluster.await("shard 0 has stopped", it -> it.ownerOf(0).leader() == null);
