@@ -285,6 +285,7 @@ class NodeAgentTest {
               case "self" -> DirectoryProtocol.HOST.at(SELF);
               case "disk" -> empty;
               case "incarnation" -> 1L;
+              case "mark" -> null;
               case "isDiskHung" -> diskHung;
               case "send" -> addressees.add(arguments[0]) && messages.add(arguments[1]);
               case "setTimer" -> timers.add(arguments[0]);

@@ -130,8 +130,9 @@ class LogBudgetTest {
     laggard.cutOff = true;
     leader.beat(BEATS_UNTIL_DEAD + 1);
 
-    assertThat(leader.commandsOnDisk()).isEqualTo(8);
-    assertThat(follower.commandsOnDisk()).isEqualTo(8);
+    // Of the room for eight, the entries that demote the copier take a little.
+    assertThat(leader.commandsOnDisk()).isEqualTo(7);
+    assertThat(follower.commandsOnDisk()).isEqualTo(7);
   }
 
   @Test
