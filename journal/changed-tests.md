@@ -836,3 +836,15 @@ The reviewer wrote none of them, and read the differences without running them.
 
 Its schedule now expects "an id takes effect at most once" where it expected any failure of the refinement. A reader who did not write the change found it as strict: the patch and the steps are the same,
 and that is the promise which the patch's header names.
+
+# Tests changed for local restarts
+
+[The design](local-restarts.md). These rows await an independent review.
+
+| Test | Change | Why |
+|---|---|---|
+| `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning[true]` | **Weaker in one point.** While the other shard is paused, the rolled-back shard had to refuse, and must now have a leader. Once the other is back, it newly demands that no read of both is answered and that the shard stops. The rest is as before | With the witness put back too, this is every byte of a power cut after which another shard's nodes stay away, and B204 demands that it serves |
+| `NodeAgentTest.anObjectionFromARestartedReplicaLeavesTheMatterToItsSilentFellow` | Also demands that the objector's slots are unchecked | Stricter |
+| `LogBudgetTest.aCopierThatDiesHoldsNoMoreThanAnyDeadFollower` | 7 commands are kept, where it was 8 | The two entries that demote the copier count towards the same bytes |
+| `RaftStates.isSettled` | Demands of each assigned node what it did of each voter, and that it votes | Stricter |
+| The bugs `restarted-log-trusts-its-dependencies` and `read-outlasts-a-recovery` | Each patch also ignores a restarted replica's objection | That objection is a second guard now, and hid both |
