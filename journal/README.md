@@ -159,7 +159,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
 | B206 | [A second founding passes while the witness's share is not mounted](attack-on-the-witness.md#what-is-still-open) | Open |
 | B207 | [A folder of an earlier founding serves by its own witness](attack-on-the-witness.md#what-is-still-open) | Open |
-| B208 | [A former witness confirms old disks](attack-on-the-witness.md#what-is-still-open) | Open |
+| B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |
 | B126 | [Reads across many shards stall a node long after their clients have gone](bug-126-wide-reads-stall-a-node.md) | Fixed |

@@ -836,3 +836,9 @@ The reviewer wrote none of them, and read the differences without running them.
 
 Its schedule now expects "an id takes effect at most once" where it expected any failure of the refinement. A reader who did not write the change found it as strict: the patch and the steps are the same,
 and that is the promise which the patch's header names.
+
+# For former witnesses
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `WitnessTest.disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne` | It waits until `status` says that the former witness has been told, and until the new one has five later records | The scene and the assertion are the same. [It had two races](bug-208-former-witnesses.md), one of which put it within the first limit of the promises |

@@ -257,7 +257,8 @@ final class ForcedRecovery {
     }
     if (generation.witnessToName().isPresent()) {
       if (mayGiveUp()) {
-        declare("WITNESS", List.of(generation.witnessToName().get()));
+        String witness = generation.witnessToName().get();
+        declare("WITNESS", generation.isCopy() ? List.of(witness, "FORGET") : List.of(witness));
       }
       return Optional.of("the directory to take its new witness");
     }

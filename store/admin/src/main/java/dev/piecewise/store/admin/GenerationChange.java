@@ -50,6 +50,7 @@ final class GenerationChange {
   private Optional<String> successor = Optional.empty();
 
   private boolean begun;
+  private boolean isCopy;
 
   private record Sighting(String witness, WitnessPosition position, long nanos) {}
 
@@ -97,6 +98,11 @@ final class GenerationChange {
     return newWitness
         .or(() -> successor.filter(_ -> begun))
         .filter(named -> reports.values().stream().anyMatch(it -> !it.witness().equals(named)));
+  }
+
+  /** Whether the witness that the survivors know is their original's, and must be left alone. */
+  boolean isCopy() {
+    return isCopy;
   }
 
   private Stream<GenerationState> states() {
@@ -159,9 +165,27 @@ final class GenerationChange {
                     ? " Their folders are from before the last recovery, so all that has been"
                         + " written since then is LOST."
                     : ""));
-    if (witnessed) {
+    // The survivors can no longer write to the witness of their former generation.
+    String known = reports.get(first).witness();
+    Optional<WitnessPosition> left = witnessToName().flatMap(_ -> newWitness).flatMap(_ -> positionOf(known));
+    if (witnessed || left.isPresent()) {
       Thread.sleep(WitnessPoller.VALIDITY.plus(SLACK));
     }
+    isCopy =
+        haveMostMovedFrom(known)
+            || (left.isPresent() && !positionOf(known).orElse(left.get()).equals(left.get()));
+  }
+
+  /** Empty if it is out of reach. */
+  private Optional<WitnessPosition> positionOf(String witness) {
+    if (witness.equals(Witness.NONE)) {
+      return Optional.empty();
+    }
+    int first = survivors.ids().getFirst();
+    return Optional.of(survivors.send(first, List.of("GENERATION", "WITNESS", witness)))
+        .filter(reply -> !(reply instanceof Reply.Failure))
+        .map(reply -> Survivors.read(first, reply, WitnessPosition.class))
+        .filter(position -> !position.equals(WitnessPosition.UNCLAIMED));
   }
 
   private String witness() {
@@ -171,10 +195,13 @@ final class GenerationChange {
   }
 
   /** A relative location is in the folder of a local cluster, and was copied with it. */
+  private boolean haveMostMovedFrom(String witness) {
+    return Path.of(witness).isAbsolute()
+        && 2 * reports.values().stream().filter(GenerationReport::moved).count() > reports.size();
+  }
+
   private void requireNoCopy() {
-    if (newWitness.isEmpty()
-        && Path.of(witness()).isAbsolute()
-        && 2 * reports.values().stream().filter(GenerationReport::moved).count() > reports.size()) {
+    if (newWitness.isEmpty() && haveMostMovedFrom(witness())) {
       throw refusal(
           ("most nodes are at new addresses, so this may be a copy of a cluster that still uses the"
                   + " witness %s. Give the copy a witness of its own with --witness FOLDER. If the"

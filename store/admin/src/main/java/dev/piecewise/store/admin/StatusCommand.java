@@ -90,6 +90,13 @@ public final class StatusCommand implements Runnable {
     if (witness.reason() != null) {
       print(witness.reason(), witness.cure(), out);
     }
+    for (String former : witness.former()) {
+      print(
+          "The former witness %s has not been told, and would confirm disks from its time."
+              .formatted(former),
+          "Bring it back. If it is erased or gone for good, run `witness` with --forget-former.",
+          out);
+    }
   }
 
   private static void printShards(Status status, PrintWriter out) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import picocli.CommandLine.Option;
 import dev.piecewise.store.contracts.placement.Witness;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,13 @@ public final class WitnessCommand implements Callable<Integer> {
               + " restart of all nodes waits for resume.")
   private String given;
 
+  @Option(
+      names = "--forget-former",
+      description =
+          "Your word that every earlier witness is erased or gone for good. The cluster stops"
+              + " trying to tell them of this one, which may be the present one.")
+  private boolean forgetsFormer;
+
   @Mixin private ChangeOptions change;
 
   @Override
@@ -47,7 +55,7 @@ public final class WitnessCommand implements Callable<Integer> {
       requireNone(requests.askAll(nodes, _ -> List.of("CHECK", location)));
     }
     return change.make(
-        List.of("WITNESS", location),
+        forgetsFormer ? List.of("WITNESS", location, "FORGET") : List.of("WITNESS", location),
         _ ->
             folder
                 .map(it -> "The witness is " + it + ".")

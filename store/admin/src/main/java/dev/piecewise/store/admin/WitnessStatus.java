@@ -16,12 +16,18 @@ import java.util.Optional;
  * @param folder null if the cluster has none, or no node answers
  * @param reason one or more sentences, left out if nothing is amiss
  * @param cure likewise
+ * @param former earlier witnesses that do not name a successor yet, left out if there are none
  */
 public record WitnessStatus(
     String folder,
     State state,
     @JsonInclude(JsonInclude.Include.NON_NULL) String reason,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String cure) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) String cure,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> former) {
+  public WitnessStatus {
+    former = List.copyOf(Objects.requireNonNullElse(former, List.of()));
+  }
+
   public enum State {
     /** No node that answers has failed to use it. */
     OK,
@@ -45,16 +51,17 @@ public record WitnessStatus(
                 Comparator.comparing(NodeReport::epoch)
                     .thenComparing(it -> it.disk().witness() != null));
     if (informed.isEmpty()) {
-      return new WitnessStatus(null, State.UNKNOWN, null, null);
+      return new WitnessStatus(null, State.UNKNOWN, null, null, List.of());
     }
     String folder = informed.get().disk().witness();
+    List<String> former = informed.get().disk().formerWitnesses();
     if (folder == null) {
       return new WitnessStatus(
           null,
           State.NONE,
           "Nothing shows whether disks have gone back, so a restart of all nodes waits for"
               + " `resume`.",
-          "Name one with `witness FOLDER`.");
+          "Name one with `witness FOLDER`.", former);
     }
     List<NodeReport> troubled =
         reports.stream()
@@ -63,7 +70,7 @@ public record WitnessStatus(
             .sorted(Comparator.comparing(NodeReport::id))
             .toList();
     return troubled.isEmpty()
-        ? new WitnessStatus(folder, State.OK, null, null)
+        ? new WitnessStatus(folder, State.OK, null, null, former)
         : new WitnessStatus(
             folder,
             State.OUT_OF_REACH,
@@ -71,6 +78,6 @@ public record WitnessStatus(
                 .formatted(
                     Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
                     troubled.getFirst().disk().witnessProblem()),
-            "Bring it back, or name another with `witness FOLDER`.");
+            "Bring it back, or name another with `witness FOLDER`.", former);
   }
 }

@@ -97,8 +97,8 @@ final class ChangeValidator {
       case TopologyChange.DeclareLost(var nodes, boolean regardless) ->
           declareLost(nodes, regardless, context);
       case TopologyChange.Join join -> join(join);
-      case TopologyChange.SetWitness(String location) -> {
-        topologyStore.putWitness(location);
+      case TopologyChange.SetWitness(String location, boolean forgetsFormer) -> {
+        topologyStore.putWitness(location, forgetsFormer);
         yield DONE;
       }
     };

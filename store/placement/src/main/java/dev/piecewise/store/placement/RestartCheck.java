@@ -174,7 +174,7 @@ final class RestartCheck {
         isWitnessed = true;
       }
       case Witness.Failed(_, String reason) -> problem = Optional.of(reason);
-      case Witness.Contents _, Witness.Written _, Witness.Superseded _ -> {}
+      case Witness.Contents _, Witness.Written _, Witness.Superseded _, Witness.Forwarded _ -> {}
     }
     return Optional.empty();
   }

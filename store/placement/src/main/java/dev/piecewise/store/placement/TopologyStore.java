@@ -166,10 +166,28 @@ final class TopologyStore {
     put(new Topology(clusterMember.epoch(), List.of(clusterMember), List.of()));
   }
 
-  void putWitness(String location) {
-    if (!location.equals(draft.witness())) {
+  void putWitness(String location, boolean forgetsFormer) {
+    var former = new ArrayList<>(draft.formerWitnesses());
+    former.add(draft.witness());
+    putWitnesses(location, forgetsFormer ? List.of() : former);
+  }
+
+  /** A former witness names this successor, which may be one that the topology has lost. */
+  void onForwarded(String location, String successor) {
+    putWitnesses(
+        draft.witness(),
+        draft.formerWitnesses().stream().map(it -> it.equals(location) ? successor : it).toList());
+  }
+
+  private void putWitnesses(String present, List<String> earlier) {
+    List<String> former =
+        earlier.stream()
+            .filter(it -> !it.equals(present) && !it.equals(Witness.NONE))
+            .distinct()
+            .toList();
+    if (!present.equals(draft.witness()) || !former.equals(draft.formerWitnesses())) {
       long epoch = draft.epoch() + 1;
-      var settings = new ClusterSettings(epoch, location, draft.witness());
+      var settings = new ClusterSettings(epoch, present, former);
       put(new Topology(epoch, List.of(), List.of(), Optional.of(settings)));
     }
   }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import java.util.TreeSet;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Witness;
@@ -27,10 +28,9 @@ final class WitnessWriter {
   /** The last record that the witness has taken, or null. */
   private WitnessRecord copied;
 
-  /** The last one that the former witness was sent, and whether it awaits the answer. */
-  private Witness.Write forwarded;
+  /** The former witnesses whose answers it awaits. */
+  private final TreeSet<String> forwarding = new TreeSet<>();
 
-  private boolean isForwarding;
   private int silentTicks;
   private boolean hasHadAnAnswer;
   private Optional<String> problem = Optional.empty();
@@ -64,11 +64,12 @@ final class WitnessWriter {
   void copy(Context context) {
     WitnessRecord record = topologyStore.loggedRecord();
     boolean isBusy = open != null && open.location().equals(location());
-    if (location().equals(Witness.NONE)) {
+    if (location().equals(Witness.NONE) || isCopied(record)) {
       forward(record, context);
-    } else if (!isBusy && topologyStore.isPositionLogged() && !isCopied(record)) {
+    } else if (!isBusy && topologyStore.isPositionLogged()) {
       silentTicks = 0;
-      open = send(location(), record, context);
+      open = new Witness.Write(location(), record, context.self(Witness.WRITER));
+      send(open, context);
     }
   }
 
@@ -79,8 +80,12 @@ final class WitnessWriter {
   }
 
   void hear(Witness.Reply reply, Context context) {
-    if (isForwarding && reply.location().equals(forwarded.location())) {
-      hearFormer(reply);
+    if ((reply instanceof Witness.Forwarded || reply instanceof Witness.Failed)
+        && forwarding.remove(reply.location())) {
+      if (reply instanceof Witness.Forwarded(String former, String successor)) {
+        topologyStore.onForwarded(former, successor);
+      }
+      return;
     }
     if (open == null
         || !open.location().equals(reply.location())
@@ -106,7 +111,7 @@ final class WitnessWriter {
       }
       case Witness.Superseded _ -> fail("the witness has a later topology than the directory");
       case Witness.Failed(_, String reason) -> fail(reason);
-      case Witness.Contents _, Witness.StartRecorded _ -> {}
+      case Witness.Contents _, Witness.StartRecorded _, Witness.Forwarded _ -> {}
     }
   }
 
@@ -119,42 +124,23 @@ final class WitnessWriter {
     problem = Optional.of(reason);
   }
 
-  /** A disk that missed the change still reads the former witness, which must send it on. */
+  /**
+   * A disk that missed a change still reads a former witness, which must send it on. The topology
+   * names each until it has answered, so every leader keeps trying.
+   */
   private void forward(WitnessRecord record, Context context) {
-    ClusterSettings settings = record.topology().settings().orElse(null);
-    if (settings != null
-        && !settings.formerWitness().equals(Witness.NONE)
-        && (forwarded == null
-            || !forwarded.record().topology().settings().get().equals(settings))) {
-      isForwarding = true;
-      forwarded = send(settings.formerWitness(), record, context);
+    for (String former : record.topology().formerWitnesses()) {
+      if (topologyStore.draft().formerWitnesses().contains(former) && forwarding.add(former)) {
+        send(new Witness.Forward(former, record, context.self(Witness.WRITER)), context);
+      }
     }
-  }
-
-  private void hearFormer(Witness.Reply reply) {
-    isForwarding = false;
-    boolean isDone =
-        switch (reply) {
-          case Witness.Written written -> written.record().equals(forwarded.record());
-          case Witness.Superseded(_, WitnessRecord latest) -> {
-            if (mayReplace(latest) && latest.topology().witness().equals(reply.location())) {
-              topologyStore.usePositionAfter(latest.position());
-              yield false;
-            }
-            yield true;
-          }
-          default -> false;
-        };
-    forwarded = isDone ? forwarded : null;
   }
 
   private String location() {
     return topologyStore.logged().witness();
   }
 
-  private static Witness.Write send(String location, WitnessRecord record, Context context) {
-    var write = new Witness.Write(location, record, context.self(Witness.WRITER));
-    context.send(Witness.STORE.at(context.self().node()), write);
-    return write;
+  private static void send(Witness.Request request, Context context) {
+    context.send(Witness.STORE.at(context.self().node()), request);
   }
 }

@@ -50,6 +50,7 @@ final class DrivenDirectory {
   final Map<String, WitnessRecord> witnessed = new HashMap<>();
 
   final Set<String> hungWitnesses = new HashSet<>();
+  final Set<String> unmountedWitnesses = new HashSet<>();
   final List<DiskMark> startsInWitness = new ArrayList<>();
   long highestEpochTold;
 
@@ -144,6 +145,10 @@ final class DrivenDirectory {
           writes++;
           directoryLeader.written(context);
         }
+        case Witness.Request request when unmountedWitnesses.contains(request.location()) ->
+            directoryLeader.hear(new Witness.Failed(request.location(), "not mounted"), context);
+        case Witness.Forward forward when !hungWitnesses.contains(forward.location()) ->
+            directoryLeader.hear(forward(forward.location(), forward.record()), context);
         case Witness.Write write when !hungWitnesses.contains(write.location()) ->
             directoryLeader.hear(witness(write.location(), write.record()), context);
         case Table.ConfirmLeadership question ->
@@ -162,6 +167,12 @@ final class DrivenDirectory {
         default -> {}
       }
     }
+  }
+
+  private Witness.Reply forward(String location, WitnessRecord record) {
+    WitnessRecord latest =
+        witnessed.merge(location, record, (old, _) -> old.isAfterLeaving(location) ? old : record);
+    return new Witness.Forwarded(location, latest.topology().witness());
   }
 
   private Witness.Reply witness(String location, WitnessRecord record) {

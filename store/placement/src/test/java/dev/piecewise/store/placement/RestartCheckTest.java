@@ -230,7 +230,7 @@ class RestartCheckTest {
 
   @Test
   void aFormerWitnessSendsTheNodeOnAndJudgesNothing() {
-    var settings = new ClusterSettings(1, "next", WITNESS);
+    var settings = new ClusterSettings(1, "next", List.of(WITNESS));
     node.restartOn(oldDisk);
     hearWitness(FOUNDING.with(new Topology(1, List.of(), List.of(), Optional.of(settings))));
     assertThat(node.sent(Witness.Read.class).getLast().location()).isEqualTo("next");

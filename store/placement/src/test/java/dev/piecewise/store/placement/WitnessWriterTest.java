@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import static dev.piecewise.store.placement.DrivenDirectory.REPAIR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,43 @@ class WitnessWriterTest {
   void theFormerWitnessNamesItsSuccessor() {
     directory.ask(new TopologyChange.SetWitness("next"));
     assertThat(directory.witnessed.get(witness).topology().witness()).isEqualTo("next");
+  }
+
+  /** B208. */
+  @Test
+  void aFormerWitnessIsToldWhenItReturnsAfterFurtherChangesAndElections() {
+    directory.unmountedWitnesses.add(witness);
+    directory.ask(new TopologyChange.SetWitness("second"));
+    directory.ask(new TopologyChange.SetWitness("third"));
+    directory.elect();
+    directory.pass(3);
+    assertThat(directory.chart().formerWitnesses()).containsExactly(witness);
+
+    directory.unmountedWitnesses.clear();
+    directory.pass(2);
+    assertThat(directory.witnessed.get(witness).topology().witness()).isEqualTo("third");
+    assertThat(directory.chart().formerWitnesses()).isEmpty();
+  }
+
+  @Test
+  void aSuccessorThatOnlyAFormerWitnessKnowsIsToldToo() {
+    var settings = new ClusterSettings(0, "lost", List.of());
+    var topology = new Topology(0, List.of(), List.of(), Optional.of(settings));
+    directory.unmountedWitnesses.add(witness);
+    directory.ask(new TopologyChange.SetWitness("next"));
+    directory.witnessed.put(witness, new WitnessRecord(1, topology, List.of()));
+    directory.witnessed.put("lost", new WitnessRecord(1, topology, List.of()));
+
+    directory.unmountedWitnesses.clear();
+    directory.pass(3);
+    assertThat(directory.witnessed.get("lost").topology().witness()).isEqualTo("next");
+  }
+
+  @Test
+  void aFormerWitnessThatIsForgottenIsLeftAlone() {
+    directory.ask(new TopologyChange.SetWitness("next", true));
+    directory.pass(2);
+    assertThat(directory.witnessed.get(witness).topology().witness()).isEqualTo(witness);
   }
 
   @Test

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSnapshotTest {
   private static final DiskReport STRANDED =
-      new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist");
+      new DiskReport(DiskVerdict.WAITING, 1, "/w", "/w does not exist", List.of());
 
   /** It reports on a cluster that has changed, and then has no chart or only the founding one. */
   @ParameterizedTest
@@ -112,7 +112,7 @@ class ClusterSnapshotTest {
 
   @Test
   void oldDisksAreNamedWithTheirCure() {
-    var old = new DiskReport(DiskVerdict.OLD, 1, "/w", null);
+    var old = new DiskReport(DiskVerdict.OLD, 1, "/w", null, List.of());
     Status status =
         survey(
                 List.of(),
@@ -144,7 +144,7 @@ class ClusterSnapshotTest {
 
   @Test
   void noNodeIsResumedWhileOneMayYetReadTheWitness() {
-    var reading = new DiskReport(DiskVerdict.WAITING, 1, "/w", null);
+    var reading = new DiskReport(DiskVerdict.WAITING, 1, "/w", null, List.of());
 
     assertThat(Resumption.objectionIn(allRestarted(STRANDED, reading, STRANDED)).orElseThrow())
         .contains("may yet answer node 1");

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.function.BiConsumer;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
@@ -142,25 +143,77 @@ class WitnessTest {
   /** The old disks know only the first witness, whose last record they had come close to. */
   @Test
   void disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne() throws Exception {
+    assertOldDisksDoNotServeAfter((cluster, next) -> cluster.run("witness", next).succeeds());
+  }
+
+  /** B208. */
+  @Test
+  void norAfterTwoChangesAndARestart() throws Exception {
+    assertOldDisksDoNotServeAfter(
+        (cluster, next) -> {
+          cluster.run("witness", dir.resolve("second")).succeeds();
+          cluster.run("witness", next).succeeds();
+          restartAll(cluster);
+        });
+  }
+
+  /** B208. */
+  @Test
+  void norAfterARecoveryThatNamesAnother() throws Exception {
+    assertOldDisksDoNotServeAfter(
+        (cluster, next) ->
+            cluster.run("recover", "--witness", next, "--accept-data-loss").succeeds());
+  }
+
+  @Test
+  void aFormerWitnessThatIsGoneForGoodCanBeForgotten() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      Scenes.unmount(cluster.witness());
+      cluster.run("witness", dir.resolve("next")).succeeds();
+      cluster.await("it is missed", it -> !it.witness().former().isEmpty());
+      assertThat(cluster.run("status").out()).contains("former witness " + cluster.witness());
+      cluster.run("witness", dir.resolve("next"), "--forget-former").succeeds();
+      cluster.await("it is forgotten", it -> it.witness().former().isEmpty());
+    }
+  }
+
+  /** The change is made while the first witness is away, and the snapshots are of that time. */
+  private void assertOldDisksDoNotServeAfter(BiConsumer<TestCluster, Path> change)
+      throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       var backups = new Backups(attic, cluster::data);
+      Path next = dir.resolve("next");
       set(cluster, 0, "k", "old");
       Scenes.unmount(cluster.witness());
       ALL.forEach(cluster::pause);
       backups.take(ALL);
       ALL.forEach(cluster::resume);
-      cluster.run("witness", dir.resolve("next")).succeeds();
+      change.accept(cluster, next);
       set(cluster, 0, "k", "new");
-      Scenes.mount(cluster.witness());
-      List<Path> before = filesIn(cluster.witness());
-      cluster.await(
-          "the former witness is told", _ -> !filesIn(cluster.witness()).containsAll(before));
+      long written = latestIndexIn(next);
+      cluster.await("the former witness is missed", it -> !it.witness().former().isEmpty());
 
+      Scenes.mount(cluster.witness());
+      cluster.await(
+          "the former witness is told",
+          it -> it.witness().state() == WitnessStatus.State.OK && it.witness().former().isEmpty());
+      // Snapshots that are newer than the last record pass, by the first limit of the promises.
+      cluster.await("later marks are on record", _ -> latestIndexIn(next) > written + 5);
       cluster.killAll();
       backups.putBack(ALL);
       ALL.forEach(cluster::start);
       assertNeverAnswers(cluster.connect(0), "k");
     }
+  }
+
+  /** A listing may miss both a new file and the one that it replaces. */
+  private static long latestIndexIn(Path witness) {
+    return filesIn(witness).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.endsWith(".witness"))
+        .mapToLong(name -> Long.parseLong(name, name.lastIndexOf('-') + 1, name.indexOf('.'), 10))
+        .max()
+        .orElseGet(() -> latestIndexIn(witness));
   }
 
   @Test

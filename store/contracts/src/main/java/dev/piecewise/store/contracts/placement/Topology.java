@@ -66,6 +66,11 @@ public record Topology(
         : new Topology(epoch, members, groups, Optional.of(ClusterSettings.founding(location)));
   }
 
+  /** See {@link ClusterSettings#formerWitnesses}. */
+  public List<String> formerWitnesses() {
+    return settings.map(ClusterSettings::formerWitnesses).orElse(List.of());
+  }
+
   /** Where the witness is, or {@link Witness#NONE}. */
   public String witness() {
     return settings.map(ClusterSettings::witness).orElse(Witness.NONE);

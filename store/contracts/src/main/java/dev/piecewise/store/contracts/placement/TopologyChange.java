@@ -66,8 +66,15 @@ public sealed interface TopologyChange {
   /**
    * Names the cluster's {@link Witness}, or {@link Witness#NONE}. The location must have been
    * claimed for this cluster. It is done once that witness has the directory's record.
+   *
+   * @param forgetsFormer whether no earlier witness is to be told of this one: they are erased, or
+   *     they belong to the cluster that this one is a copy of
    */
-  record SetWitness(String location) implements TopologyChange {}
+  record SetWitness(String location, boolean forgetsFormer) implements TopologyChange {
+    public SetWitness(String location) {
+      this(location, false);
+    }
+  }
 
   /**
    * Gives a new node its id. A node that is known by its peer address keeps the one it has, unless

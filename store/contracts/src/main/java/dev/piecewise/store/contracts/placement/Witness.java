@@ -51,6 +51,15 @@ public final class Witness {
   public record Write(String location, WitnessRecord record, Ref<Reply> client)
       implements Request {}
 
+  /**
+   * Makes a former witness name a successor, durably, unless it does already or has only been
+   * reserved. The record takes the place after that witness's latest, in that witness's generation,
+   * so that disks of that time can read it. Answered by {@link Forwarded}, and by {@link Failed} if
+   * the witness has been in use since the record's topology.
+   */
+  public record Forward(String location, WitnessRecord record, Ref<Reply> client)
+      implements Request {}
+
   public sealed interface Reply {
     String location();
   }
@@ -86,6 +95,9 @@ public final class Witness {
 
   /** The witness has a later record, or another one at the same place, and keeps that. */
   public record Superseded(String location, WitnessRecord latest) implements Reply {}
+
+  /** The witness confirms no disk any more. It names this successor, or {@link #NONE}. */
+  public record Forwarded(String location, String successor) implements Reply {}
 
   /** Answers any request. The reason is a sentence for the operator. */
   public record Failed(String location, String reason) implements Reply {}

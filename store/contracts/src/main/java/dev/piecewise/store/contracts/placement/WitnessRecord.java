@@ -16,6 +16,15 @@ public record WitnessRecord(long position, Topology topology, List<DiskMark> mar
     marks = List.copyOf(marks);
   }
 
+  public WitnessRecord at(long otherPosition) {
+    return new WitnessRecord(otherPosition, topology, marks);
+  }
+
+  /** Whether the cluster had gone on from that witness, to another or to none. */
+  public boolean isAfterLeaving(String location) {
+    return topology.settings().isPresent() && !topology.witness().equals(location);
+  }
+
   /** The latest record counts, so a deposed leader that writes late does no harm. */
   public boolean isLaterThan(WitnessRecord other) {
     return position > other.position;

@@ -77,8 +77,9 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
       return new TopologyChange.Join(member.addresses(), Boolean.parseBoolean(arguments.get(2)));
     }
     if (name.equals("WITNESS")) {
-      ClusterConfig.require(arguments.size() == 1, "WITNESS takes a location");
-      return new TopologyChange.SetWitness(arguments.getFirst());
+      boolean forgets = arguments.size() == 2 && arguments.getLast().equalsIgnoreCase("FORGET");
+      ClusterConfig.require(arguments.size() == 1 || forgets, "WITNESS takes a location, and perhaps FORGET");
+      return new TopologyChange.SetWitness(arguments.getFirst(), forgets);
     }
     if (declaresALoss(name)) {
       return new TopologyChange.DeclareLost(

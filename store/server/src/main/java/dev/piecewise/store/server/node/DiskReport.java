@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import java.util.Objects;
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
 
@@ -9,10 +11,15 @@ import dev.piecewise.store.contracts.placement.DiskVerdict;
  * @param start the name of the node's present start, for {@code resume}
  * @param witness the folder that it takes for the witness, or null if it knows of none
  * @param witnessProblem why it cannot use that folder, or null if it can or has no need to
+ * @param formerWitnesses the folders that the directory has yet to tell of their successor
  */
-public record DiskReport(DiskVerdict verdict, long start, String witness, String witnessProblem) {
+public record DiskReport(DiskVerdict verdict, long start, String witness, String witnessProblem, List<String> formerWitnesses) {
   /** Stands for the report of a node from before there were witnesses. */
-  public static final DiskReport UNWITNESSED = new DiskReport(DiskVerdict.CURRENT, 0, null, null);
+  public static final DiskReport UNWITNESSED = new DiskReport(DiskVerdict.CURRENT, 0, null, null, List.of());
+
+  public DiskReport {
+    formerWitnesses = List.copyOf(Objects.requireNonNullElse(formerWitnesses, List.of()));
+  }
 
   /** Whether only the directory, a witness that returns, or {@code resume} can end its wait. */
   @JsonIgnore

@@ -84,7 +84,8 @@ public final class WitnessAdmin {
         agent.disk(),
         agent.start(),
         agent.witness().equals(Witness.NONE) ? null : access.describe(agent.witness()),
-        agent.witnessProblem().or(() -> directoryProblem).orElse(null));
+        agent.witnessProblem().or(() -> directoryProblem).orElse(null),
+ agent.chart().formerWitnesses().stream().map(access::describe).toList());
   }
 
   /**

@@ -56,7 +56,9 @@ public final class WitnessStore implements Machine<Witness.Request> {
 
   private Witness.Reply answer(Witness.Request request, WitnessFolder folder) throws IOException {
     long generation = nodeGeneration.getAsLong();
-    requireGeneration(generation, folder.latestName(), folder);
+    if (!(request instanceof Witness.Forward)) {
+      requireGeneration(generation, folder.latestName(), folder);
+    }
     var starts = new WitnessStarts(folder, generation);
     return switch (request) {
       case Witness.Read(String location, var client) -> {
@@ -68,6 +70,9 @@ public final class WitnessStore implements Machine<Witness.Request> {
         starts.add(mark);
         yield new Witness.StartRecorded(location, mark);
       }
+      case Witness.Forward(String location, WitnessRecord record, _) ->
+          new Witness.Forwarded(
+              location, new WitnessForwarding(codec).leave(location, folder, generation, record));
       case Witness.Write(String location, WitnessRecord record, _) -> {
         Optional<WitnessFile> later =
             folder.write(generation, record.position(), Bytes.wrap(codec.encode(record)));

@@ -100,6 +100,7 @@ public final class WitnessModel implements SharedModel<Witness.Request> {
         kept.add(mark);
         yield new Witness.StartRecorded(location, mark);
       }
+      case Witness.Forward(_, WitnessRecord record, _) -> forward(location, record);
       case Witness.Write(_, WitnessRecord record, _) -> {
         WitnessRecord before = latest.get(location);
         if (before != null && !before.equals(record) && !record.isLaterThan(before)) {
@@ -113,6 +114,19 @@ public final class WitnessModel implements SharedModel<Witness.Request> {
         yield new Witness.Written(location, record, kept);
       }
     };
+  }
+
+  private Witness.Reply forward(String location, WitnessRecord record) {
+    WitnessRecord before = latest.get(location);
+    if (before == null) {
+      latest.put(location, record.at(1));
+    } else if (!before.isAfterLeaving(location)) {
+      if (before.topology().epoch() > record.topology().epoch()) {
+        return new Witness.Failed(location, "in use again");
+      }
+      latest.put(location, record.at(before.position() + 1));
+    }
+    return new Witness.Forwarded(location, latest.get(location).topology().witness());
   }
 
   private static boolean replaces(DiskMark mark, DiskMark start) {

@@ -1,0 +1,27 @@
+# A former witness confirmed old disks
+
+**State: fixed, but for a former witness that returns only together with the old disks, where no fix is possible.**
+
+**How it showed.** [An independent review](attack-on-the-witness.md#what-is-still-open) unmounted the witness, took snapshots, and named another witness. The share came back while the cluster ran.
+When the disks then went back, they read the former witness, whose last record was older than they were, and served an old value.
+
+**Causes.** The topology remembered one former witness, so a second change dropped the first. And after `recover --witness` the former one was of another generation, which the store refused to write to.
+
+**Fix.** The topology lists every former witness until it has answered a `Witness.Forward`. Being in the topology, the list survives elections, restarts and the loss of the directory's log.
+The record is written in the former witness's own generation, so the disks of its time can read it and follow it. If it names a successor already, which a recovery from older disks has lost, that one joins the list.
+`status` names those that are left.
+
+| Option | Why not |
+|---|---|
+| Write the record in the present generation | With `recover --witness none`, old disks would be superseded by a generation that has no witness to go on to, and a later recovery would not follow it |
+| Always tell the former witness after `recover --witness` | A trial restore knows its original's witness, and would stop the original. So `recover` drops the list if most nodes have new addresses, or if another directory still writes there |
+| Take an empty folder for an erased witness | It looks just like a share that is not mounted. `witness --forget-former` takes the operator's word |
+
+**What is left.** If the former witness is out of reach from before the snapshots until the disks have gone back, the nodes see their old disks and a witness that nobody could change.
+That is byte for byte what a power cut during the share's outage leaves, after which they must serve. It is [the first limit](../docs/promises.md#three-limits), and it was the scene of the review's script.
+A copy at its original's addresses that reaches the original's witness while the original is down now takes that witness even with `--witness`. The guide has always ruled that out.
+
+**Tests.** `WitnessTest.norAfterTwoChangesAndARestart` and `norAfterARecoveryThatNamesAnother`, and three cases of `WitnessWriterTest`.
+
+**A test that failed on a slow machine.** `disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne` failed once, and no log was kept. Reading found two races, both in the test. It listed the former witness after mounting it, and
+waited for a change that might have come already. And it killed the nodes as soon as that witness was told, when the new one might hold no mark later than the snapshots. It now waits for both conditions.
