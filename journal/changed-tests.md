@@ -836,3 +836,9 @@ The reviewer wrote none of them, and read the differences without running them.
 
 Its schedule now expects "an id takes effect at most once" where it expected any failure of the refinement. A reader who did not write the change found it as strict: the patch and the steps are the same,
 and that is the promise which the patch's header names.
+
+# Tests that failed on a slower machine at f56b0492
+
+| Change | Why it is as strict |
+|---|---|
+| `GenerationTest.aMajorityThatWasGivenUp…` cuts the survivor off before `recover` | The test means that only the witness can tell the paused nodes. But the survivor's new generation was waiting in their sockets. If they read that first, they rightly exited, and the test failed because node 0 no longer ran (2 runs of 2 on one core). Now the witness must tell them every time. No assertion changed |

@@ -8,6 +8,7 @@ import dev.piecewise.audit.ledger.Verdict;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.cli.bench.BenchReport;
 import dev.piecewise.cli.bench.Costs;
+import dev.piecewise.cli.bench.HostUsage;
 import dev.piecewise.cli.bench.RateSweepReport;
 import dev.piecewise.store.admin.Exit;
 import dev.piecewise.store.admin.Folders;
@@ -151,7 +152,8 @@ public final class IgniteBench implements Callable<Integer> {
               after.stream().mapToLong(ResourceUsage::peakResidentBytes).max().orElseThrow(),
               0,
               0,
-              Map.of());
+              Map.of(),
+              HostUsage.UNKNOWN);
       return new RateSweepReport.Step(traffic, loadStatistics, costs);
     }
   }

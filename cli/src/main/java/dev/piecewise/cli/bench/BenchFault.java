@@ -3,7 +3,7 @@ package dev.piecewise.cli.bench;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** A fault whose stall is measured. All but one are aimed at the hottest shard, or its leader. */
+/** A fault whose stall is measured. Most are aimed at the hottest shard, or its leader. */
 enum BenchFault {
   /** The busiest node that leads no shard. */
   KILL_COORDINATOR(250),
@@ -11,7 +11,9 @@ enum BenchFault {
   PAUSE(1_000),
   CUT_OFF(1_000),
   SPLIT(500),
-  MOVE(500);
+  MOVE(500),
+  /** Every node at once. Its limit is on the wait beyond the pause itself. */
+  PAUSE_ALL(2_000);
 
   /** The longest stall that is acceptable. */
   final int limitMs;

@@ -26,9 +26,10 @@ public record Costs(
     long largestPeakResidentBytes,
     long leaderChanges,
     int nodesMissed,
-    Map<String, Long> marks) {
+    Map<String, Long> marks,
+    HostUsage host) {
   static Costs between(
-      ClusterSnapshot before, ClusterSnapshot after, Duration loadCpu, long commits) {
+      ClusterSnapshot before, ClusterSnapshot after, Duration loadCpu, long commits, HostUsage host) {
     List<NodeReport> steady =
         after.reports().values().stream()
             .filter(now -> before.reports().containsKey(now.id()))
@@ -50,7 +51,8 @@ public record Costs(
         steady.stream().mapToLong(node -> node.usage().peakResidentBytes()).max().orElse(0),
         growth(before, steady, NodeReport::elections),
         after.config().nodes().size() - steady.size(),
-        marks);
+        marks,
+        host);
   }
 
   void print(PrintWriter out) {
@@ -64,6 +66,7 @@ public record Costs(
         residentBytes >> 20,
         largestPeakResidentBytes >> 20,
         leaderChanges);
+    host.print(out);
     if (nodesMissed > 0) {
       out.printf("That leaves out %d nodes, which were down or restarted.%n", nodesMissed);
     }

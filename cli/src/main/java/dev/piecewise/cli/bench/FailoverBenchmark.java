@@ -110,6 +110,7 @@ final class FailoverBenchmark {
     switch (benchFault) {
       case KILL_COORDINATOR, KILL_LEADER -> cluster.kill(List.of(node));
       case PAUSE -> processes.pause(List.of(node));
+      case PAUSE_ALL -> processes.pause(cluster.ids());
       case CUT_OFF -> firewall.cutOff(node);
       case SPLIT -> change("split", hottest, "--at=" + cutOf(hottest));
       case MOVE -> change("move", hottest, "--to=" + destinationOf(hottest, status));
@@ -120,6 +121,7 @@ final class FailoverBenchmark {
     switch (benchFault) {
       case KILL_COORDINATOR, KILL_LEADER -> cluster.start(node);
       case PAUSE -> processes.resume(List.of(node));
+      case PAUSE_ALL -> processes.resume(cluster.ids());
       case CUT_OFF -> firewall.heal();
       case SPLIT, MOVE -> {}
     }

@@ -99,6 +99,7 @@ public record RateSweepReport(
           step.costs.leaderChanges(),
           step.withinLimits ? "yes" : "NO");
     }
+    steps.forEach(step -> step.costs.host().print(out));
     BenchReport.printAudit(audit, out);
     out.printf(
         "%,.0f committed transfers/s at most within the limits.%n",

@@ -1,5 +1,6 @@
 package dev.piecewise.cli.bench;
 
+import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.LoadStatistics;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
  */
 record Run(
     ClusterConfig config,
+    boolean isLocal,
     Ledger ledger,
     Set<SideWorkload> sidelines,
     BenchReport.Setting setting,
@@ -49,13 +51,18 @@ record Run(
       load.awaitWarmUp();
       ClusterSnapshot before = ClusterSnapshot.of(config, OVERLOADED_NODE);
       Duration cpuBefore = ownCpu();
+      List<Long> pids =
+          isLocal ? before.reports().values().stream().map(NodeReport::pid).toList() : List.of();
+      var hostBefore = HostUsage.Sample.of(pids);
       LoadStatistics loadStatistics = load.await();
+      long commits = loadStatistics.committed();
+      var host = HostUsage.between(hostBefore, HostUsage.Sample.of(pids), commits);
       Duration cpu = ownCpu().minus(cpuBefore);
       ClusterSnapshot after = ClusterSnapshot.of(config, OVERLOADED_NODE);
       return new Measured(
           loadStatistics,
           beside.await(),
-          Costs.between(before, after, cpu, loadStatistics.committed()));
+          Costs.between(before, after, cpu, commits, host));
     }
   }
 

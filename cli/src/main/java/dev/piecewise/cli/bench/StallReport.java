@@ -46,6 +46,10 @@ record StallReport(
       long needlessLeaderChanges) {
     static Stall of(FailoverBenchmark.Episode episode, List<Tick> ticks) {
       FaultImpact after = FaultImpact.of(ticks.subList(episode.struck(), episode.until()));
+      double pausedMs =
+          episode.blow() == BenchFault.PAUSE_ALL
+              ? 1e3 * secondsOf(episode.back() - episode.struck())
+              : 0;
       return new Stall(
           episode.blow(),
           episode.node(),
@@ -54,9 +58,9 @@ record StallReport(
           secondsOf(episode.back()),
           secondsOf(episode.settled()),
           secondsOf(episode.until()),
-          after.stallMs(),
+          Math.max(0, after.stallMs() - pausedMs),
           Tick.longestMs(ticks.subList(episode.struck(), episode.back())),
-          after.recoveredMs(),
+          Math.max(0, after.recoveredMs() - pausedMs),
           Double.isFinite(after.recoveredMs()) && after.laterSecondsOverLimit() == 0,
           after.laterSeconds(),
           after.laterSecondsOverLimit(),

@@ -184,6 +184,8 @@ public final class TestCluster implements AutoCloseable {
   /** Kills every node, and fails if any had broken down by itself. */
   @Override
   public void close() {
+    // The folder is erased even if the test has failed.
+    System.out.println(logs());
     killAll();
     assertThat(ProcessHandle.current().children())
         .as("the nodes that still run")

@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import dev.piecewise.audit.faults.Firewall;
 import static dev.piecewise.store.admin.PlacementTest.assertAllRead;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static dev.piecewise.store.admin.PlacementTest.write;
@@ -39,19 +41,29 @@ class GenerationTest {
   @TempDir Path dir;
   @TempDir Path backups;
 
-  /** B189. The survivor is down when they wake, so only the witness can tell them. */
+  /**
+   * B189. Only the witness can tell them. The survivor is down when they wake, and has been cut off,
+   * or its new generation would be waiting in their sockets.
+   */
   @Test
   void aMajorityThatWasGivenUpConfirmsNothingWhenItWakes() throws Exception {
+    assumeTrue(Firewall.isAvailable(), "needs nftables");
     try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
       write(cluster, 0);
       cluster.awaitHealthy();
       List.of(0, 1).forEach(cluster::pause);
+      Firewall firewall = cluster.firewall();
+      firewall.cutOff(2);
+      try {
       assertThat(recover(cluster, "--lost", "0,1").out()).contains("begins, on nodes [2]");
       cluster.kill(2);
 
       List.of(0, 1).forEach(cluster::resume);
 
       assertConfirmsNothing(cluster, 0);
+      } finally {
+        firewall.heal();
+      }
       cluster.start(2);
       cluster.await("the two have stopped", _ -> !cluster.runs(0) && !cluster.runs(1));
       assertAllRead(cluster, 2);
