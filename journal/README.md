@@ -158,7 +158,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
 | B206 | [A second founding passes while the witness's share is not mounted](attack-on-the-witness.md#what-is-still-open) | Open |
-| B207 | [A folder of an earlier founding serves by its own witness](attack-on-the-witness.md#what-is-still-open) | Open |
+| B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed |
 | B208 | [A former witness confirms old disks](attack-on-the-witness.md#what-is-still-open) | Open |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |

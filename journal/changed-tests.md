@@ -836,3 +836,10 @@ The reviewer wrote none of them, and read the differences without running them.
 
 Its schedule now expects "an id takes effect at most once" where it expected any failure of the refinement. A reader who did not write the change found it as strict: the patch and the steps are the same,
 and that is the promise which the patch's header names.
+
+# For B207
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `BootstrapTest.aFolderOfAnEarlierFoundingIsNeverMixedIn` | The machines' memory of their founding is deleted before the wrong folder is restored. Beside one rival, the node must now log that it waits, where it had to listen for clients | The peers must still refuse the folder by themselves. It now serves less |
+| `BootstrapTest.aForeignFolderDoesNotServeWhileNoOtherNodeHasSeenIt` | The same deletion | Every assertion is kept. Without it, the node exits before the witness is tested |

@@ -67,8 +67,9 @@ class BootstrapTest {
       assertThat(nodes.call(0, "EXISTS", "key")).isEqualTo(new Reply.Numeral(0));
       nodes.call(0, "SET", "key", "real");
 
-      // The wrong backup is restored.
+      // The wrong backup is restored, on a machine that knows no better.
       nodes.kill(0);
+      nodes.replaceMachines();
       Folders.erase(nodes.data(0));
       Files.move(trial, nodes.data(0));
       nodes.start(0);
@@ -82,7 +83,7 @@ class BootstrapTest {
       nodes.start(0);
       nodes.start(1);
       nodes.awaitLog(1, "cannot tell which cluster to copy");
-      nodes.awaitLog(0, "serves clients");
+      nodes.awaitLog(0, "nodes [2] have folders of another founding");
       assertThat(nodes.status().nodes().getFirst().state()).isNotEqualTo(Life.UP);
 
       nodes.kill(1);
@@ -115,6 +116,7 @@ class BootstrapTest {
 
       Folders.erase(nodes.data(0));
       Files.move(trial, nodes.data(0));
+      nodes.replaceMachines();
       nodes.start(0);
       nodes.awaitLog(0, "serves clients");
       try (var client = new Client(members.getFirst().client().resolve(), TestCluster.PATIENCE)) {
@@ -127,6 +129,49 @@ class BootstrapTest {
       nodes.start(1);
       nodes.start(2);
       nodes.awaitRefusal(0, FOREIGN);
+    }
+  }
+
+  /** B207. Node 0 holds the only replica, and the first witness still confirms its first folder. */
+  @Test
+  void aFolderOfAnEarlierFoundingDoesNotServeByItsOwnWitness() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      foundAndStart(nodes);
+      nodes.call(0, "SET", "key", "first");
+      nodes.killAll();
+      Path first = Files.move(nodes.data(0), dir.resolve("first"));
+      Folders.erase(nodes.data(1));
+      Folders.erase(nodes.data(2));
+      nodes.foundWith(Files.createDirectory(dir.resolve("another")), 0).succeeds();
+      nodes.restartAll();
+      nodes.call(0, "SET", "key", "second");
+      nodes.killAll();
+      Path second = Files.move(nodes.data(0), dir.resolve("second"));
+
+      // Alone, it is refused by what its machine remembers.
+      Files.move(first, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitRefusal(0, "than the one that this node last belonged to");
+
+      // On another machine, one peer of the second founding holds it back, and two refuse it.
+      nodes.replaceMachines();
+      nodes.start(1);
+      nodes.awaitLog(1, "serves clients");
+      nodes.start(0);
+      nodes.awaitLog(0, "nodes [1] have folders of another founding");
+      nodes.start(2);
+      nodes.awaitRefusal(0, FOREIGN);
+      assertThat(nodes.log(0)).doesNotContain("serves clients");
+
+      // The right folder still needs no peer.
+      nodes.killAll();
+      Folders.erase(nodes.data(0));
+      Files.move(second, nodes.data(0));
+      nodes.start(0);
+      nodes.awaitLog(0, "serves clients");
+      assertThat(nodes.call(0, "GET", "key")).isEqualTo(new Reply.Bulk("second"));
     }
   }
 

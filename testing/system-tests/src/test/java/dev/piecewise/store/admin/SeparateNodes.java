@@ -104,6 +104,15 @@ final class SeparateNodes implements AutoCloseable {
     assertThat(running.put(node, builder.redirectOutput(logFile(node).toFile()).start())).isNull();
   }
 
+  /** Leaves the nodes nothing but their data folders, as if they had got new machines. */
+  void replaceMachines() throws IOException {
+    try (var files = Files.newDirectoryStream(dir, ".piecewise-founding-*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
   void kill(int node) {
     running.remove(node).destroyForcibly().onExit().join();
   }

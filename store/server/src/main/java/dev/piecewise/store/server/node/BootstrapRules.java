@@ -20,6 +20,8 @@ import java.util.function.Predicate;
  *       that are silent could not change that.
  *   <li>A node stops if half of the nodes or more belong to something else. This only makes the
  *       mistake plain: it is the handshake that keeps two foundings apart.
+ *   <li>A node does not begin to serve while half of those that answer, itself included, belong to
+ *       something else. Silent nodes never hold it up.
  * </ul>
  *
  * @param nodes the id of every node that has not been removed
@@ -41,6 +43,9 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
 
   /** Nothing can be concluded yet. */
   record Undecided(String reason) implements Decision {}
+
+  /** The folder's founding is not that of most nodes that answer. The silent ones may yet agree. */
+  record Contested(String reason) implements Decision {}
 
   /** The folder's founding cannot be that of most nodes. */
   record Refuse(String reason) implements Decision {}
@@ -142,7 +147,14 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
                   + " theirs instead")
               .formatted(own.founding().id(), rivals));
     }
-    return 2 * members(own, answers).size() > nodes.size()
+    List<Integer> members = members(own, answers);
+    if (rivals.size() >= members.size()) {
+      return new Contested(
+          ("nodes %s have folders of another founding, and only nodes %s confirm its own (%s)."
+                  + " Start more nodes, or stop those whose folders are wrong")
+              .formatted(rivals, members, own.founding().id()));
+    }
+    return 2 * members.size() > nodes.size()
         ? new Accept(own)
         : new Undecided("too few nodes have confirmed its founding");
   }

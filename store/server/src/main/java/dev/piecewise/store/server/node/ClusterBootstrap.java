@@ -14,6 +14,7 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.BootstrapRules.Accept;
+import dev.piecewise.store.server.node.BootstrapRules.Contested;
 import dev.piecewise.store.server.node.BootstrapRules.Decision;
 import dev.piecewise.store.server.node.BootstrapRules.Refuse;
 import dev.piecewise.store.server.node.BootstrapRules.Undecided;
@@ -58,6 +59,7 @@ public final class ClusterBootstrap {
   private final int id;
   private final Path folder;
   private final ClusterSecret clusterSecret;
+  private final LatestFounding latestFounding;
   private Duration pause = FIRST_PAUSE;
   private Optional<Bound> unconfirmed = Optional.empty();
 
@@ -66,6 +68,7 @@ public final class ClusterBootstrap {
     this.config = config;
     this.id = id;
     this.folder = folder.toAbsolutePath().normalize();
+    this.latestFounding = LatestFounding.of(config, id, this.folder);
   }
 
   /**
@@ -85,15 +88,14 @@ public final class ClusterBootstrap {
           bind(stored.get(), named);
         }
         // Any other folder is claimed or refused when it is opened.
-        if (askPeers) {
-          confirm(named);
+        if (askPeers && !(stored.orElse(null) instanceof Bound)) {
+          latestFounding.store(named.founding());
         }
-        return Optional.of(config);
+        return !askPeers || awaitUncontested(named, cancelled) ? Optional.of(config) : Optional.empty();
       }
       if (stored.orElse(null) instanceof Bound bound) {
         ClusterConfig founded = foundedAs(bound);
-        confirm(bound);
-        return Optional.of(founded);
+        return awaitUncontested(bound, cancelled) ? Optional.of(founded) : Optional.empty();
       }
       if (stored.isEmpty()) {
         StoreNode.claim(config, id, folder);
@@ -136,18 +138,36 @@ public final class ClusterBootstrap {
     }
   }
 
+  /** False if the wait was cancelled. */
+  private boolean awaitUncontested(Bound own, BooleanSupplier cancelled) throws IOException, InterruptedException {
+    latestFounding.require(own.founding(), folder);
+    if (confirm(own) instanceof Contested(String reason)) {
+      log.warn("This node does not serve yet: {}.", reason);
+      try (var _ = respondAs(own)) {
+        do {
+          backOff();
+          if (cancelled.getAsBoolean()) {
+            return false;
+          }
+        } while (confirm(own) instanceof Contested);
+      }
+    }
+    return true;
+  }
+
   /**
    * The description that a node took when it joined is never brought up to date, so half of the
    * nodes in it may be a minority. Such a node goes by its witness.
    */
-  private void confirm(Bound own) throws InterruptedException {
+  private Decision confirm(Bound own) throws InterruptedException {
     Decision decision = poll(own);
-    boolean isVouchedFor =
-        decision instanceof Refuse && config.founding() != null && isWitnessed(own);
-    unconfirmed =
-        isVouchedFor || unlessRefused(decision) instanceof Accept
-            ? Optional.empty()
-            : Optional.of(own);
+    if (decision instanceof Accept) {
+      latestFounding.store(own.founding());
+    } else if (!(decision instanceof Undecided) && config.founding() != null && isWitnessed(own)) {
+      decision = new Accept(own);
+    }
+    unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
+    return decision;
   }
 
   private boolean isWitnessed(Bound bound) {
@@ -172,6 +192,7 @@ public final class ClusterBootstrap {
         }
         if (decision instanceof Accept(Bound bound, _)) {
           ClusterConfig founded = foundedAs(bound);
+          latestFounding.store(bound.founding());
           bind(own, bound);
           log.info("This node now belongs to {}.", founded.identity());
           return Optional.of(founded);

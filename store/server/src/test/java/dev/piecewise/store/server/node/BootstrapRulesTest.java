@@ -3,6 +3,7 @@ package dev.piecewise.store.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.server.node.BootstrapRules.Accept;
+import dev.piecewise.store.server.node.BootstrapRules.Contested;
 import dev.piecewise.store.server.node.BootstrapRules.Decision;
 import dev.piecewise.store.server.node.BootstrapRules.Refuse;
 import dev.piecewise.store.server.node.BootstrapRules.Undecided;
@@ -131,6 +132,15 @@ class BootstrapRulesTest {
 
     assertThat(decide(0, folders, 0b0011)).isInstanceOf(Undecided.class);
     assertThat(decide(0, folders, EVERYONE)).isInstanceOf(Refuse.class);
+  }
+
+  @Test
+  void aRivalHoldsAStartBackOnlyUntilAnotherMemberAnswers() {
+    List<ClusterBinding> folders = List.of(EARLIER, OTHER, EARLIER, EARLIER);
+
+    assertThat(decide(0, folders, 0b0001)).isInstanceOf(Undecided.class);
+    assertThat(decide(0, folders, 0b0011)).isInstanceOf(Contested.class);
+    assertThat(decide(0, folders, 0b0111)).isInstanceOf(Undecided.class);
   }
 
   @Test

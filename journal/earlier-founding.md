@@ -1,0 +1,35 @@
+# A folder of an earlier founding (B207)
+
+## The problem
+
+A cluster is founded again with another witness. Its only holder is then started, alone, on its folder of the first founding. That folder names the first witness, which confirms it.
+The node read the first cluster's value and confirmed a write. [An attack](attack-on-the-witness.md) showed this on real processes.
+
+The folder and its witness are exactly those of an honest restart. So the cure must lie in something else that the start can see: its machine, or its peers.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Wait until half of all nodes confirm, as d98a959a did | No. That was B73: dead nodes that hold nothing stopped every shard |
+| The second founding retires the first witness | It cannot. Its folders are empty, so nothing tells it where that is |
+| The description or the command line must name the founding or the witness | No. Every service file would have to change, and change again with `witness FOLDER` |
+| A file beside the secret or the description | No. Both are usually read-only, the description may be flags, and several clusters may share a secret |
+| The later founding wins, by its clock | No. A stray node that was founded by mistake would stop the live cluster |
+| **The machine remembers the founding that its node last entered** | Chosen: `LatestFounding`. It alone cures the attack's scene |
+| **A start waits while half of the nodes that answer contradict it** | Chosen: `BootstrapRules.Contested`. It covers a new machine, as soon as one peer of the second founding runs |
+
+**The file** is beside the data folder, or in the user's state folder where that cannot be written, as with `/var/lib`. It is written before an empty or prepared folder is bound, and when most nodes confirm a folder, which covers upgrades.
+`--found` alone does not write it, since a folder that was only prepared has confirmed nothing. An unconfirmed start does not write it either, or a wrong folder would lock the right one out.
+Its name covers the node's peer address, so a trial cluster on the same machine touches nothing of the live one.
+
+**The wait** holds only a start, never a node that serves, and silent nodes never cause it. A stray node can hold up an honest start only while no other member answers.
+The two then see the same thing, and either may be the wrong one, so both wait. A node that joined goes by its witness here, since its description may list only two nodes.
+
+## What is left
+
+The old folder is started where no such file is found: on a new machine, in a container with no lasting folder but its data, under another parent folder, or at another address. Its witness was kept, and no node of the second founding answers.
+Then no byte that the start can read, and no message that it gets, was touched by the second founding. It is the restart of a cluster whose other nodes are dead, which must serve.
+That is the first of [the three limits](../docs/promises.md#three-limits): a witness that goes back with the disks.
+
+`BootstrapTest.aFolderOfAnEarlierFoundingDoesNotServeByItsOwnWitness` has both scenes, and the honest restart.
