@@ -91,7 +91,9 @@ public final class ClusterBootstrap {
         if (askPeers && !(stored.orElse(null) instanceof Bound)) {
           latestFounding.store(named.founding());
         }
-        return !askPeers || awaitUncontested(named, cancelled) ? Optional.of(config) : Optional.empty();
+        return !askPeers || awaitUncontested(named, cancelled)
+            ? Optional.of(config)
+            : Optional.empty();
       }
       if (stored.orElse(null) instanceof Bound bound) {
         ClusterConfig founded = foundedAs(bound);
@@ -139,7 +141,8 @@ public final class ClusterBootstrap {
   }
 
   /** False if the wait was cancelled. */
-  private boolean awaitUncontested(Bound own, BooleanSupplier cancelled) throws IOException, InterruptedException {
+  private boolean awaitUncontested(Bound own, BooleanSupplier cancelled)
+      throws IOException, InterruptedException {
     latestFounding.require(own.founding(), folder);
     if (confirm(own) instanceof Contested(String reason)) {
       log.warn("This node does not serve yet: {}.", reason);
