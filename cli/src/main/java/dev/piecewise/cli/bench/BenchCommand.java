@@ -249,7 +249,14 @@ public final class BenchCommand implements Callable<Integer> {
             chosenSeed,
             rate,
             twists.stream().map(WorkloadVariant::word).toList());
-    var run = new Run(config, local.isPresent(), ledger, WorkloadVariant.sidelines(twists), setting, this::progress);
+    var run =
+        new Run(
+            config,
+            local.isPresent(),
+            ledger,
+            WorkloadVariant.sidelines(twists),
+            setting,
+            this::progress);
     progress("Warming up for %d s, then measuring...".formatted(warmUp.toSeconds()));
     if (overload != null) {
       return new OverloadBenchmark(run, traffic).offer(overload);

@@ -29,7 +29,11 @@ public record Costs(
     Map<String, Long> marks,
     HostUsage host) {
   static Costs between(
-      ClusterSnapshot before, ClusterSnapshot after, Duration loadCpu, long commits, HostUsage host) {
+      ClusterSnapshot before,
+      ClusterSnapshot after,
+      Duration loadCpu,
+      long commits,
+      HostUsage host) {
     List<NodeReport> steady =
         after.reports().values().stream()
             .filter(now -> before.reports().containsKey(now.id()))

@@ -69,7 +69,8 @@ public record HostUsage(
       most = Math.max(most, nanos);
     }
     micros.values().removeIf(it -> it < 1);
-    return new HostUsage((after.stolenNanos - before.stolenNanos) / elapsed, most / elapsed, micros);
+    return new HostUsage(
+        (after.stolenNanos - before.stolenNanos) / elapsed, most / elapsed, micros);
   }
 
   void print(PrintWriter out) {

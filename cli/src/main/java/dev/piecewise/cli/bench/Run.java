@@ -1,6 +1,5 @@
 package dev.piecewise.cli.bench;
 
-import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.audit.ledger.Ledger;
 import dev.piecewise.audit.ledger.Load;
 import dev.piecewise.audit.ledger.LoadStatistics;
@@ -10,6 +9,7 @@ import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.store.admin.ClusterSnapshot;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.NodeReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -60,9 +60,7 @@ record Run(
       Duration cpu = ownCpu().minus(cpuBefore);
       ClusterSnapshot after = ClusterSnapshot.of(config, OVERLOADED_NODE);
       return new Measured(
-          loadStatistics,
-          beside.await(),
-          Costs.between(before, after, cpu, commits, host));
+          loadStatistics, beside.await(), Costs.between(before, after, cpu, commits, host));
     }
   }
 

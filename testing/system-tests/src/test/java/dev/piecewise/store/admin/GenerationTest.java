@@ -1,12 +1,12 @@
 package dev.piecewise.store.admin;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import dev.piecewise.audit.faults.Firewall;
 import static dev.piecewise.store.admin.PlacementTest.assertAllRead;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static dev.piecewise.store.admin.PlacementTest.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
@@ -42,8 +42,8 @@ class GenerationTest {
   @TempDir Path backups;
 
   /**
-   * B189. Only the witness can tell them. The survivor is down when they wake, and has been cut off,
-   * or its new generation would be waiting in their sockets.
+   * B189. Only the witness can tell them. The survivor is down when they wake, and has been cut
+   * off, or its new generation would be waiting in their sockets.
    */
   @Test
   void aMajorityThatWasGivenUpConfirmsNothingWhenItWakes() throws Exception {
@@ -55,12 +55,12 @@ class GenerationTest {
       Firewall firewall = cluster.firewall();
       firewall.cutOff(2);
       try {
-      assertThat(recover(cluster, "--lost", "0,1").out()).contains("begins, on nodes [2]");
-      cluster.kill(2);
+        assertThat(recover(cluster, "--lost", "0,1").out()).contains("begins, on nodes [2]");
+        cluster.kill(2);
 
-      List.of(0, 1).forEach(cluster::resume);
+        List.of(0, 1).forEach(cluster::resume);
 
-      assertConfirmsNothing(cluster, 0);
+        assertConfirmsNothing(cluster, 0);
       } finally {
         firewall.heal();
       }
