@@ -842,3 +842,14 @@ and that is the promise which the patch's header names.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `WitnessTest.disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne` | It waits until `status` says that the former witness has been told, and until the new one has five later records | The scene and the assertion are the same. [It had two races](bug-208-former-witnesses.md), one of which put it within the first limit of the promises |
+# Tests that failed on a slower machine at f56b0492
+
+| Change | Why it is as strict |
+|---|---|
+| `GenerationTest.aMajorityThatWasGivenUp…` cuts the survivor off before `recover` | The test means that only the witness can tell the paused nodes. But the survivor's new generation was waiting in their sockets. If they read that first, they rightly exited, and the test failed because node 0 no longer ran (2 runs of 2 on one core). Now the witness must tell them every time. No assertion changed |
+# For B207
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `BootstrapTest.aFolderOfAnEarlierFoundingIsNeverMixedIn` | The machines' memory of their founding is deleted before the wrong folder is restored. Beside one rival, the node must now log that it waits, where it had to listen for clients | The peers must still refuse the folder by themselves. It now serves less |
+| `BootstrapTest.aForeignFolderDoesNotServeWhileNoOtherNodeHasSeenIt` | The same deletion | Every assertion is kept. Without it, the node exits before the witness is tested |

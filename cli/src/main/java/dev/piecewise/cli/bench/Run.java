@@ -9,6 +9,7 @@ import dev.piecewise.audit.ledger.SideWorkload;
 import dev.piecewise.audit.ledger.Traffic;
 import dev.piecewise.store.admin.ClusterSnapshot;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.NodeReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
  */
 record Run(
     ClusterConfig config,
+    boolean isLocal,
     Ledger ledger,
     Set<SideWorkload> sidelines,
     BenchReport.Setting setting,
@@ -49,13 +51,16 @@ record Run(
       load.awaitWarmUp();
       ClusterSnapshot before = ClusterSnapshot.of(config, OVERLOADED_NODE);
       Duration cpuBefore = ownCpu();
+      List<Long> pids =
+          isLocal ? before.reports().values().stream().map(NodeReport::pid).toList() : List.of();
+      var hostBefore = HostUsage.Sample.of(pids);
       LoadStatistics loadStatistics = load.await();
+      long commits = loadStatistics.committed();
+      var host = HostUsage.between(hostBefore, HostUsage.Sample.of(pids), commits);
       Duration cpu = ownCpu().minus(cpuBefore);
       ClusterSnapshot after = ClusterSnapshot.of(config, OVERLOADED_NODE);
       return new Measured(
-          loadStatistics,
-          beside.await(),
-          Costs.between(before, after, cpu, loadStatistics.committed()));
+          loadStatistics, beside.await(), Costs.between(before, after, cpu, commits, host));
     }
   }
 
