@@ -167,7 +167,8 @@ final class GenerationChange {
                     : ""));
     // The survivors can no longer write to the witness of their former generation.
     String known = reports.get(first).witness();
-    Optional<WitnessPosition> left = witnessToName().flatMap(_ -> newWitness).flatMap(_ -> positionOf(known));
+    Optional<WitnessPosition> left =
+        witnessToName().flatMap(_ -> newWitness).flatMap(_ -> positionOf(known));
     if (witnessed || left.isPresent()) {
       Thread.sleep(WitnessPoller.VALIDITY.plus(SLACK));
     }

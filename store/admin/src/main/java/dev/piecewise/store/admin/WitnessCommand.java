@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import picocli.CommandLine.Option;
 import dev.piecewise.store.contracts.placement.Witness;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(

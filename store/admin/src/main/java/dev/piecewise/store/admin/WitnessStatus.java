@@ -61,7 +61,8 @@ public record WitnessStatus(
           State.NONE,
           "Nothing shows whether disks have gone back, so a restart of all nodes waits for"
               + " `resume`.",
-          "Name one with `witness FOLDER`.", former);
+          "Name one with `witness FOLDER`.",
+          former);
     }
     List<NodeReport> troubled =
         reports.stream()
@@ -78,6 +79,7 @@ public record WitnessStatus(
                 .formatted(
                     Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
                     troubled.getFirst().disk().witnessProblem()),
-            "Bring it back, or name another with `witness FOLDER`.", former);
+            "Bring it back, or name another with `witness FOLDER`.",
+            former);
   }
 }

@@ -1,11 +1,10 @@
 package dev.piecewise.store.placement;
 
-import java.util.TreeSet;
 import dev.piecewise.machine.Context;
-import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /**
  * Copies what the directory has logged to the witness, for one leader.

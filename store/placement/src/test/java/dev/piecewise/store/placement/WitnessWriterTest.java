@@ -1,10 +1,10 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.placement.ClusterSettings;
 import static dev.piecewise.store.placement.DrivenDirectory.REPAIR_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.placement.ChangeOutcome;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;

@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.function.BiConsumer;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
@@ -17,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,7 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
-import java.util.List;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.List;
 
 /**
  * The entry of a {@link Topology} that is about the whole cluster.

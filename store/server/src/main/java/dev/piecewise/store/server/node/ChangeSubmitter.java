@@ -78,7 +78,8 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
     }
     if (name.equals("WITNESS")) {
       boolean forgets = arguments.size() == 2 && arguments.getLast().equalsIgnoreCase("FORGET");
-      ClusterConfig.require(arguments.size() == 1 || forgets, "WITNESS takes a location, and perhaps FORGET");
+      ClusterConfig.require(
+          arguments.size() == 1 || forgets, "WITNESS takes a location, and perhaps FORGET");
       return new TopologyChange.SetWitness(arguments.getFirst(), forgets);
     }
     if (declaresALoss(name)) {

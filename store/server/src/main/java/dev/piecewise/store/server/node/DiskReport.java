@@ -1,9 +1,9 @@
 package dev.piecewise.store.server.node;
 
-import java.util.Objects;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * The part of a {@link NodeReport} that says whether the node's disk has gone back.
@@ -13,9 +13,15 @@ import dev.piecewise.store.contracts.placement.DiskVerdict;
  * @param witnessProblem why it cannot use that folder, or null if it can or has no need to
  * @param formerWitnesses the folders that the directory has yet to tell of their successor
  */
-public record DiskReport(DiskVerdict verdict, long start, String witness, String witnessProblem, List<String> formerWitnesses) {
+public record DiskReport(
+    DiskVerdict verdict,
+    long start,
+    String witness,
+    String witnessProblem,
+    List<String> formerWitnesses) {
   /** Stands for the report of a node from before there were witnesses. */
-  public static final DiskReport UNWITNESSED = new DiskReport(DiskVerdict.CURRENT, 0, null, null, List.of());
+  public static final DiskReport UNWITNESSED =
+      new DiskReport(DiskVerdict.CURRENT, 0, null, null, List.of());
 
   public DiskReport {
     formerWitnesses = List.copyOf(Objects.requireNonNullElse(formerWitnesses, List.of()));

@@ -85,7 +85,7 @@ public final class WitnessAdmin {
         agent.start(),
         agent.witness().equals(Witness.NONE) ? null : access.describe(agent.witness()),
         agent.witnessProblem().or(() -> directoryProblem).orElse(null),
- agent.chart().formerWitnesses().stream().map(access::describe).toList());
+        agent.chart().formerWitnesses().stream().map(access::describe).toList());
   }
 
   /**
