@@ -159,7 +159,8 @@ final class RollbackChecks {
         .from(
             "the first shard has gone on without hearing the other",
             view -> replicasOf(0, view).stream().anyMatch(it -> !it.unchecked().isEmpty()),
-            before, 3);
+            before,
+            3);
   }
 
   private static Search crashing() {
