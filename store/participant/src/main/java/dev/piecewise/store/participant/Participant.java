@@ -67,7 +67,13 @@ public final class Participant implements Machine<Object> {
    * @param permanentIds the outcomes that are kept for ever
    */
   public record Status(
-      boolean serving, int undecided, int inDoubt, int orphaned, int waiting, long permanentIds) {}
+      boolean serving,
+      int undecided,
+      int inDoubt,
+      int orphaned,
+      int waiting,
+      long permanentIds,
+      long keys) {}
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
@@ -87,6 +93,8 @@ public final class Participant implements Machine<Object> {
 
   /** Those that an operator has listed, until this replica as the leader has recorded that. */
   private final Set<Bytes> uncertainIds = new TreeSet<>();
+
+  private final UncheckedSlots uncheckedSlots = new UncheckedSlots();
 
   private int leader = Shard.NO_LEADER;
 
@@ -139,7 +147,7 @@ public final class Participant implements Machine<Object> {
   }
 
   public Status status() {
-    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0) : shardLeader.status();
+    return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0, 0) : shardLeader.status();
   }
 
   /** The slots for which it answers requests now, if any. */
@@ -187,6 +195,10 @@ public final class Participant implements Machine<Object> {
       context.send(context.self(Log.REPLICA), new Log.RollbackCheck(ends, against, node, round));
       return;
     }
+    if (message instanceof RecoveryPointCheck.Compared compared) {
+      uncheckedSlots.hear(compared);
+      return;
+    }
     if (learnsFrom(message, context)) {
       return;
     }
@@ -221,6 +233,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
+        uncheckedSlots.begin(leadership.start());
         shardLeader =
             new ShardLeader(
                 shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
@@ -277,13 +290,16 @@ public final class Participant implements Machine<Object> {
 
   private void serve(Object message, Context context) {
     switch (message) {
+      case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
+          context.mark("attempt names an unchecked shard");
       case Shard.Request request -> shardLeader.take(request, context);
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
       case ClockPoll.Reading reading -> shardLeader.take(reading, context);
-      case RecoveryPointCheck.Question question -> shardLeader.take(question, context);
+      case RecoveryPointCheck.Question question ->
+          shardLeader.take(question, uncheckedSlots.all(), context);
       case RecoveryPointCheck.Verified answer ->
           shardLeader.take(answer, context).forEach(it -> receive(it, context));
       case FollowerRelay.Answer(var answer) -> shardLeader.take(answer, context);

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ public sealed interface RaftEntry {
    * @param position how many commands there are up to this index
    * @param registrations the latest for each node, in order of node
    * @param cited see {@link LogDependencies}
+   * @param unchecked see {@link Log.RollbackCheckResult#unchecked}
    */
   record Configuration(
       long index,
@@ -38,11 +40,13 @@ public sealed interface RaftEntry {
       Membership members,
       List<IncarnationRecord> registrations,
       RecoveryHistory history,
-      List<LogDependency> cited)
+      List<LogDependency> cited,
+      List<SlotRange> unchecked)
       implements RaftEntry {
     public Configuration {
       registrations = List.copyOf(registrations);
       cited = List.copyOf(cited);
+      unchecked = List.copyOf(unchecked);
     }
 
     /** A mark of a log that cites nothing. */
@@ -53,7 +57,7 @@ public sealed interface RaftEntry {
         Membership members,
         List<IncarnationRecord> registrations,
         RecoveryHistory history) {
-      this(index, term, position, members, registrations, history, List.of());
+      this(index, term, position, members, registrations, history, List.of(), List.of());
     }
 
     LogId point() {
@@ -75,7 +79,7 @@ public sealed interface RaftEntry {
         }
       }
       all.sort(Comparator.comparing(IncarnationRecord::node));
-      return new Configuration(index, term, position, members, all, history, cited);
+      return new Configuration(index, term, position, members, all, history, cited, unchecked);
     }
 
     /** This mark, as an origin that this replica writes now. */
@@ -89,7 +93,19 @@ public sealed interface RaftEntry {
               context.clockMillis(),
               forced);
       return new Configuration(
-          index, term, position, members, registrations, history.then(recoveryPoint), cited);
+          index,
+          term,
+          position,
+          members,
+          registrations,
+          history.then(recoveryPoint),
+          cited,
+          unchecked);
+    }
+
+    Configuration withUnchecked(List<SlotRange> slots) {
+      return new Configuration(
+          index, term, position, members, registrations, history, cited, slots);
     }
 
     /** Whether an incarnation needs a new registration before it can be trusted. */

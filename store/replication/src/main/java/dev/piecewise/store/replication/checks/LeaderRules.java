@@ -110,13 +110,12 @@ final class LeaderRules {
 
   private void checkMembers(Transition step, Membership then, ReplicaStatus status) {
     Membership now = status.members();
-    if (now.voters().equals(then.voters()) && now.outgoing().equals(then.outgoing())) {
+    if (areSame(now.voters(), then.voters()) && areSame(now.outgoing(), then.outgoing())) {
       return;
     }
     step.require(
         then.outgoing().isEmpty()
-            ? now.outgoing().equals(then.voters())
-            : now.voters().equals(then.voters()) && now.outgoing().isEmpty(),
+            ? areSame(now.outgoing(), then.voters()) : areSame(now.voters(), then.voters()) && now.outgoing().isEmpty(),
         "members change only through a joint configuration",
         then,
         now);
@@ -127,7 +126,12 @@ final class LeaderRules {
     membersIndex = status.lastIndex();
   }
 
-  private void checkSent(Transition step, Object message, ReplicaStatus then, Standing after) {
+  /** Their order only says who should lead. */
+private static boolean areSame(List<Integer> nodes, List<Integer> others) {
+return nodes.size() == others.size() && nodes.containsAll(others);
+}
+
+private void checkSent(Transition step, Object message, ReplicaStatus then, Standing after) {
     ReplicaStatus now = after.status();
     switch (message) {
       case Raft.AppendEntries append -> {
@@ -158,7 +162,7 @@ final class LeaderRules {
               confirmed, Map.copyOf(answers));
       case Log.MembersChanged changed ->
           step.require(
-              now.members().voters().equals(changed.members())
+              areSame(now.members().voters(), changed.members())
                   && now.members().outgoing().isEmpty()
                   && now.commitIndex() >= membersIndex,
               "a change of members is answered once its final configuration has committed",

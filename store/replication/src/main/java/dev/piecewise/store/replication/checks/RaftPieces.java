@@ -25,7 +25,7 @@ public final class RaftPieces {
   /** Small enough that a few commands fill a window, split a batch and force a snapshot. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(
-          new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1),
+          new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 0, 0),
           new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 0),
           Retention.NONE);
 
@@ -36,7 +36,11 @@ public final class RaftPieces {
   /** Messages are limited by their size, and a few entries are kept for a follower that lags. */
 private static final ReplicationSettings RETAINING = TINY.with(new Batching(1, 100, 1, Log.PACE, Log.PACE_BYTES, 1)).with(new Retention(2, 128, 512, 2));
 
-/** The checker copies no folder, so every disk stays in one place. */
+  /** The same, and a follower is demoted after a short silence, and a failed hand-back counts. */
+  public static final ReplicationSettings DEMOTING =
+      TINY.with(new Timing(BEAT, ANY, ANY, BEAT.dividedBy(4), 2, 1, 1, 1));
+
+  /** The checker copies no folder, so every disk stays in one place. */
   private static final long PLACE = 0;
 
   private RaftPieces() {}
@@ -47,7 +51,7 @@ private static final ReplicationSettings RETAINING = TINY.with(new Batching(1, 1
 
   /** The replicas of any log. None is started. */
   public static Piece unstarted(ReplicationSettings settings) {
-    return Piece.real("replication").bind(blueprint(settings)).obeying(ReplicaRules::new).drawnAs(draw -> blueprint(draw.mixOf(List.of(settings, GATHERING, RETAINING, ReplicationSettings.standard()))));
+    return Piece.real("replication").bind(blueprint(settings)).obeying(ReplicaRules::new).drawnAs(draw -> blueprint(draw.mixOf(List.of(settings, GATHERING, RETAINING, ReplicationSettings.standard().with(settings.timing())))));
   }
 
   /** Replicas with a stand-in for placement at each. Only their clients can see them. */
