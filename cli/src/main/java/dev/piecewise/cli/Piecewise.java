@@ -16,6 +16,7 @@ import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.DownCommand;
 import dev.piecewise.store.admin.DrainCommand;
 import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.HotKeysCommand;
 import dev.piecewise.store.admin.LocateCommand;
 import dev.piecewise.store.admin.MoveCommand;
 import dev.piecewise.store.admin.NodeCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       LocateCommand.class,
+      HotKeysCommand.class,
       SplitCommand.class,
       MoveCommand.class,
       DrainCommand.class,

@@ -124,7 +124,7 @@ public record ClusterSnapshot(
   }
 
   /** A diagnosis of an outage may advise to give nodes up, and so must know which of them run. */
-  ClusterSnapshot forDiagnosis() {
+  public ClusterSnapshot forDiagnosis() {
     Status status = status();
     boolean outage =
         status.directoryState() == Health.UNAVAILABLE || status.count(Health.UNAVAILABLE) > 0;
@@ -173,8 +173,7 @@ public record ClusterSnapshot(
     }
   }
 
-  private static <T> Optional<T> ask(
-      Address node, String question, Class<T> answer, Duration patience) {
+  static <T> Optional<T> ask(Address node, String question, Class<T> answer, Duration patience) {
     try (var client = new Client(node.resolve(), patience)) {
       return client.call("PIECEWISE", question) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.readReply(json, answer))
@@ -248,6 +247,7 @@ public record ClusterSnapshot(
           id,
           client,
           peer,
+          config.node(id).http(),
           pidOf.apply(id).orElse(null),
           data,
           Life.DOWN,
@@ -262,6 +262,7 @@ public record ClusterSnapshot(
         id,
         client,
         peer,
+        report.http(),
         report.pid(),
         report.data(),
         report.diskHung() ? Life.DOWN : life,

@@ -65,12 +65,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
-        if (!NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+        if (NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+          Ports.requireFree(cluster.config.nodes());
+          Folders.writeConfig(folder.configFile(), cluster.config);
+        } else if (before.get().withoutHttp().equals(cluster.config.withoutHttp())) {
+          // An earlier release's folder gains its HTTP addresses once all of it has stopped.
+          cluster = new LocalCluster(folder, before.get(), tenure);
+        } else {
           throw new Exit(
               Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
         }
-        Ports.requireFree(cluster.config.nodes());
-        Folders.writeConfig(folder.configFile(), cluster.config);
       }
       cluster.launch(cluster.config.ids());
       cluster.awaitServing();
@@ -118,7 +122,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     ClusterSnapshot clusterSnapshot = survey();
     boolean taken =
         id < clusterSnapshot.config().nodes().size()
-            && !clusterSnapshot.config().node(id).equals(member);
+            && !clusterSnapshot.config().node(id).withHttp(member.http()).equals(member);
     ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
     if (taken
         || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {

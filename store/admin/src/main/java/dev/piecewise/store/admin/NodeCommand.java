@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
+import dev.piecewise.store.admin.http.HttpEndpoints;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.BulkLoader;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +54,14 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
   private Path data;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description =
+          "Serves /metrics, /health, /ready and a status page there. Default: this node's \"http\""
+              + " in the description, or else nowhere.")
+  private String http;
 
   @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
@@ -151,6 +161,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .idIn(config)
                 .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
     Member self = Exit.onBadInput(() -> config.node(id));
+    Address httpAddress = http == null ? self.http() : Exit.onBadInput(() -> Address.parse(http));
     var out = spec.commandLine().getOut();
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
@@ -184,6 +195,10 @@ public final class NodeCommand implements Callable<Integer> {
     if (untilEndOfInput) {
       Thread.ofPlatform().daemon().name("input").start(ended);
     }
+    var current = new AtomicReference<StoreNode>();
+    if (httpAddress != null) {
+      HttpEndpoints.serve(httpAddress, config, current::get);
+    }
     var clusterBootstrap = new ClusterBootstrap(config, id, data, clusterSecret);
     // A node that has joined takes its description from the very folder that is in question.
     Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
@@ -191,10 +206,16 @@ public final class NodeCommand implements Callable<Integer> {
       return Exit.HELD;
     }
     ConfigSource configSource = joining == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
+    ClusterConfig running = founded.get().withHttp(id, httpAddress);
     NodeSupervisor.keep(
         data,
-        onFailure ->
-            StoreNode.start(founded.get(), configSource, id, data, clusterSecret, onFailure));
+        onFailure -> {
+          StoreNode node =
+              StoreNode.start(running, configSource, id, data, clusterSecret, onFailure);
+          node.logEvents();
+          current.set(node);
+          return node;
+        });
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();

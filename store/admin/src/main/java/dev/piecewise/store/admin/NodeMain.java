@@ -17,6 +17,8 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    System.setErr(new NonBlockingLog(System.err));
+    Runtime.getRuntime().addShutdownHook(new Thread(System.err::close));
     System.exit(CommandLines.of(new NodeMain()).execute(arguments));
   }
 }

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -17,6 +18,12 @@ public final class Ports {
   private static final int PEER_PORT_DISTANCE = 500;
   private static final int HOSTS_PER_SUBNET = 250;
 
+  /**
+   * HTTP takes the client's port on this host. So two clusters collide there only if their clients'
+   * addresses do, and a filter that cuts a node off from its peers leaves HTTP alone.
+   */
+  private static final String HTTP_HOST = "127.0.0.80";
+
   /** A process that was just killed holds its ports for a moment more. */
   private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -26,9 +33,10 @@ public final class Ports {
   static Member member(int id, int firstPort, boolean coordinatorOnly) {
     String host = "127.0.%d.%d".formatted(1 + id / HOSTS_PER_SUBNET, 1 + id % HOSTS_PER_SUBNET);
     return new Member(
-        new Address("127.0.0.1", firstPort + id),
-        new Address(host, firstPort + PEER_PORT_DISTANCE),
-        coordinatorOnly);
+            new Address("127.0.0.1", firstPort + id),
+            new Address(host, firstPort + PEER_PORT_DISTANCE),
+            coordinatorOnly)
+        .withHttp(new Address(HTTP_HOST, firstPort + id));
   }
 
   /** A value for {@code --port} at which a cluster of this size finds every address free. */
@@ -58,7 +66,9 @@ public final class Ports {
   }
 
   private static Stream<Address> addresses(List<Member> members) {
-    return members.stream().flatMap(member -> Stream.of(member.client(), member.peer()));
+    return members.stream()
+        .flatMap(member -> Stream.of(member.client(), member.peer(), member.http()))
+        .filter(Objects::nonNull);
   }
 
   private static boolean isFree(Address address) {

@@ -40,6 +40,7 @@ public record Status(
       int id,
       Address client,
       Address peer,
+      Address http,
       Long pid,
       String data,
       Life state,

@@ -41,8 +41,9 @@ public final class StatusCommand implements Runnable {
   }
 
   private static void printNodes(Status status, PrintWriter out) {
-    String row = "%4s  %-10s  %-21s  %-21s  %8s  %6s  %5s  %11s%n";
-    out.printf(row, "node", "state", "client", "peer", "pid", "holds", "leads", "coordinated");
+    String row = "%4s  %-10s  %-21s  %-21s  %8s  %6s  %5s  %11s  %s%n";
+    out.printf(
+        row, "node", "state", "client", "peer", "pid", "holds", "leads", "coordinated", "http");
     for (Status.Node node : status.nodes()) {
       out.printf(
           row,
@@ -53,7 +54,8 @@ public final class StatusCommand implements Runnable {
           Objects.toString(node.pid(), "-"),
           node.drained() ? "(" + status.heldBy(node.id()) + ")" : status.heldBy(node.id()),
           status.ledBy(node.id()),
-          node.coordinated());
+          node.coordinated(),
+          Objects.toString(node.http(), "-"));
     }
     if (status.nodes().stream().anyMatch(Status.Node::drained)) {
       out.println("A node whose holdings are in brackets is drained.");

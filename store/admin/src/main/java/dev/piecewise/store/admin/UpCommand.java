@@ -1,6 +1,7 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,8 @@ public final class UpCommand implements Callable<Integer> {
             config.ids().size(),
             cluster.folder().path(),
             config.node(config.ids().getFirst()).client().port());
+    Optional.ofNullable(config.node(config.ids().getFirst()).http())
+        .ifPresent(http -> spec.commandLine().getOut().printf("Status page: http://%s/%n", http));
     return Exit.HELD;
   }
 }

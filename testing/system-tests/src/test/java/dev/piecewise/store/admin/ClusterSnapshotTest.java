@@ -42,13 +42,25 @@ class ClusterSnapshotTest {
       var leading =
           List.of(
               new NodeReport.Replica(
-                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0, 0, 0, Map.of()));
+                  0,
+                  1,
+                  true,
+                  NodeReport.Replica.State.CAUGHT_UP,
+                  true,
+                  1,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  Map.of()));
       var report =
           new NodeReport(
               config.identity(),
               0,
               1,
               "",
+              null,
               0,
               0,
               true,
@@ -91,7 +103,8 @@ class ClusterSnapshotTest {
   @Test
   void aFencedProcessIsNamedThoughThereIsNoLeader() {
     var knowing =
-        new NodeReport.Replica(0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, Map.of(0, 8L));
+        new NodeReport.Replica(
+            0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, 0, Map.of(0, 8L));
     Status status =
         survey(
                 List.of(),
@@ -239,6 +252,7 @@ class ClusterSnapshotTest {
         id,
         1,
         "",
+        null,
         0,
         0,
         true,
@@ -256,7 +270,7 @@ class ClusterSnapshotTest {
   }
 
   private static NodeReport.Replica replica(int shard, boolean serving, State state) {
-    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, Map.of());
+    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, 0, Map.of());
   }
 
   private static void answer(ServerSocket node, Object... replies) {

@@ -17,8 +17,10 @@ import dev.piecewise.store.server.resp.RespReply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Every command that a node understands. Safe to share between threads. */
 public final class CommandTable {
@@ -27,10 +29,12 @@ public final class CommandTable {
 
   /** A table that takes nobody for an operator. */
   public CommandTable(boolean allowFlush) {
-    this(allowFlush, _ -> false);
+    this(allowFlush, _ -> false, Optional::empty);
   }
 
-  public CommandTable(boolean allowFlush, Predicate<Bytes> isOperatorToken) {
+  /** {@code outage} says why the node cannot serve, if it cannot. */
+  public CommandTable(
+      boolean allowFlush, Predicate<Bytes> isOperatorToken, Supplier<Optional<String>> outage) {
     add("get", 2, READS_ONE, in -> eachKey(in, Op.Get::new, ReplyShape.FIRST_VALUE));
     add("mget", -2, READS_ALL, in -> eachKey(in, Op.Get::new, ReplyShape.ALL_VALUES));
     add("exists", -2, READS_ALL, in -> eachKey(in, Op.Exists::new, ReplyShape.SUM));
@@ -62,7 +66,7 @@ public final class CommandTable {
     add("dbsize", 1, NONE, _ -> KeyspaceCommands.size());
     add("flushall", -1, WRITES_OTHERS, in -> KeyspaceCommands.flush(in, allowFlush));
 
-    add("ping", -1, NONE, SessionCommands::ping);
+    add("ping", -1, NONE, in -> SessionCommands.ping(in, outage.get()));
     add("echo", 2, NONE, SessionCommands::echo);
     add("quit", -1, NONE, _ -> new ParsedRequest.Goodbye(RespReply.OK));
     add("hello", -1, NONE, in -> SessionCommands.hello(in, isOperatorToken));
@@ -71,9 +75,14 @@ public final class CommandTable {
     add("client", -2, NONE, SessionCommands::client);
     add("info", -1, NONE, SessionCommands::info);
     add("command", -1, NONE, this::describe);
-    add("config", -3, NONE, SessionCommands::config);
+    add("config", -3, NONE, NodeCommands::config);
+    add("slowlog", -2, NONE, NodeCommands::slowLog);
     add("piecewise", -2, NONE, in -> new ParsedRequest.Admin(in.each(Arguments::word)));
     commandInfo = new CommandInfo(signatures.values());
+  }
+
+  public List<String> names() {
+    return List.copyOf(signatures.keySet());
   }
 
   /** Never fails: a request that makes no sense becomes a call that is answered with an error. */

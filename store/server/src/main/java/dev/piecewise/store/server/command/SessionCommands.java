@@ -5,10 +5,8 @@ import dev.piecewise.store.contracts.ops.Decimal;
 import dev.piecewise.store.server.command.SessionRequest.Label;
 import dev.piecewise.store.server.command.SessionRequest.User;
 import dev.piecewise.store.server.resp.RespReply;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** The commands that need no store. Every error is found here, so none can fail inside EXEC. */
@@ -19,9 +17,12 @@ final class SessionCommands {
 
   private SessionCommands() {}
 
-  static Call ping(Arguments in) {
+  static Call ping(Arguments in, Optional<String> outage) {
     if (in.left() > 1) {
       throw InvalidCommand.failing(ErrorReplies.wrongArity("ping"));
+    }
+    if (outage.isPresent()) {
+      return new Call.Failing(new RespReply.Problem("REFUSED " + outage.get()));
     }
     return in.hasMore() ? echo(in) : PONG;
   }
@@ -67,7 +68,10 @@ final class SessionCommands {
     return new Call.Local(new SessionRequest.Hello(protocol, name, user));
   }
 
-  static Call client(Arguments in) {
+  static ParsedRequest client(Arguments in) {
+    if (in.accept("list")) {
+      return listClients(in);
+    }
     String subcommand = in.name();
     int expected =
         switch (subcommand) {
@@ -89,26 +93,25 @@ final class SessionCommands {
         });
   }
 
-  static Call info(Arguments in) {
+  private static ParsedRequest listClients(Arguments in) {
+    List<Long> ids = List.of();
+    if (in.left() >= 2 && in.accept("id")) {
+      ids = in.each(Arguments::integer);
+    } else if (in.left() == 2 && in.accept("type") && !in.accept("normal")) {
+      if (!List.of("master", "replica", "slave", "pubsub").contains(in.name())) {
+        throw InvalidCommand.failing("Unknown client type '" + in.latest() + "'");
+      }
+      return new Call.Local(new RespReply.Text(""));
+    }
+    in.requireEnd();
+    return new ParsedRequest.Report(new SessionRequest.ListClients(ids));
+  }
+
+  static ParsedRequest info(Arguments in) {
     if (in.left() > MAX_INFO_SECTIONS) {
       throw InvalidCommand.failing(ErrorReplies.SYNTAX);
     }
-    return new Call.Local(new SessionRequest.Info(in.each(Arguments::name)));
-  }
-
-  /** Tells the two settings that redis-benchmark asks for. Nothing can be set. */
-  static Call config(Arguments in) {
-    if (!in.name().equals("get")) {
-      throw unknownSubcommand(in, "CONFIG");
-    }
-    var settings = new ArrayList<RespReply>();
-    for (String name : new TreeSet<>(in.each(Arguments::name))) {
-      if (name.equals("save") || name.equals("appendonly")) {
-        settings.add(RespReply.bulk(name));
-        settings.add(RespReply.bulk(name.equals("save") ? "" : "yes"));
-      }
-    }
-    return new Call.Local(new RespReply.Pairs(List.copyOf(settings)));
+    return new ParsedRequest.Report(new SessionRequest.Info(in.each(Arguments::name)));
   }
 
   static InvalidCommand unknownSubcommand(Arguments in, String command) {

@@ -9,7 +9,14 @@ import java.util.Optional;
  * and is carried out as that reply is written. So it happens in order, and inside MULTI only if the
  * transaction commits, though the connection knows nothing of it.
  */
-public sealed interface SessionRequest extends RespReply.Deferred {
+public sealed interface SessionRequest extends RespReply.Deferred
+    permits SessionRequest.Hello,
+        SessionRequest.LogIn,
+        SessionRequest.Set,
+        SessionRequest.Info,
+        SessionRequest.ListClients,
+        SessionRequest.Ask,
+        NodeRequest {
   record Hello(Optional<Integer> protocol, Optional<String> name, Optional<User> user)
       implements SessionRequest {
     @Override
@@ -33,11 +40,24 @@ public sealed interface SessionRequest extends RespReply.Deferred {
     }
   }
 
-  /** No sections means all of them. */
+  /** No sections means the default ones. */
   record Info(List<String> sections) implements SessionRequest {
     @Override
     public List<String> words() {
       return sections;
+    }
+
+    @Override
+    public long replyBytes() {
+      return 8 << 10;
+    }
+  }
+
+  /** No ids means all clients. */
+  record ListClients(List<Long> ids) implements SessionRequest {
+    @Override
+    public List<String> words() {
+      return List.of();
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -23,6 +26,8 @@ final class ClientRegistry {
 
   private final int maxClients;
   private final long budgetBytes;
+  private final Monitor monitor;
+  private final Map<Channel, ClientSession> sessions = new LinkedHashMap<>();
   private final Map<Channel, Holding> holdings = new HashMap<>();
   private long heldBytes;
 
@@ -32,6 +37,7 @@ final class ClientRegistry {
   private long leavingBytes;
   private volatile long totalBytes;
   private long admitted;
+  private long rejected;
   private long evicted;
 
   /** A client's memory, and since when it has given none back. */
@@ -41,23 +47,46 @@ final class ClientRegistry {
     }
   }
 
-  record Census(int connected, long admitted, long evicted, long heldBytes) {}
+  record Census(
+      int connected, int limit, long admitted, long rejected, long evicted, long heldBytes) {}
 
-  ClientRegistry(int maxClients, long budgetBytes) {
+  ClientRegistry(int maxClients, long budgetBytes, Monitor monitor) {
+    this.monitor = monitor;
     this.maxClients = maxClients;
     this.budgetBytes = budgetBytes;
   }
 
-  /** The new client's id, from 1 up, or 0 if there are too many. */
-  synchronized long admit(Channel client) {
+  Monitor monitor() {
+    return monitor;
+  }
+
+  /** The new client's session, with an id from 1 up, or null if there are too many. */
+  synchronized ClientSession admit(Channel client) {
     if (holdings.size() >= maxClients) {
-      return 0;
+      rejected++;
+      return null;
     }
     holdings.put(client, new Holding(0, 0));
-    return ++admitted;
+    var session = new ClientSession(++admitted, client, this);
+    sessions.put(client, session);
+    return session;
+  }
+
+  /** Those with these ids, or all if none is given, oldest first. */
+  synchronized List<ClientSession> sessions(List<Long> ids) {
+    var wanted = new HashSet<>(ids);
+    return sessions.values().stream()
+        .filter(it -> wanted.isEmpty() || wanted.contains(it.id()))
+        .toList();
+  }
+
+  synchronized long heldBy(Channel client) {
+    Holding held = holdings.get(client);
+    return held == null ? 0 : held.bytes();
   }
 
   synchronized void remove(Channel client) {
+    sessions.remove(client);
     Holding held = holdings.remove(client);
     if (held != null) {
       heldBytes -= held.bytes();
@@ -123,6 +152,6 @@ final class ClientRegistry {
   }
 
   synchronized Census census() {
-    return new Census(holdings.size(), admitted, evicted, heldBytes);
+    return new Census(holdings.size(), maxClients, admitted, rejected, evicted, heldBytes);
   }
 }

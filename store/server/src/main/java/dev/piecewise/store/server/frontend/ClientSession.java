@@ -1,59 +1,62 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.NodeRequest;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.SessionRequest;
 import dev.piecewise.store.server.command.SessionRequest.Label;
 import dev.piecewise.store.server.command.SessionRequest.User;
+import dev.piecewise.store.server.monitor.Monitor;
+import dev.piecewise.store.server.monitor.RequestTracker;
 import dev.piecewise.store.server.resp.ReplyWriter;
 import dev.piecewise.store.server.resp.RespReply;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
+import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
-/** What a client has said about itself, and what it is told about the node. */
+/**
+ * What a client has said about itself, and what it is told about the node. Other threads call only
+ * {@link #description}.
+ */
 final class ClientSession implements ReplyWriter.Dialogue {
-  /** Clients choose their commands by this number, so it is that of the Redis we answer like. */
-  private static final String REDIS_VERSION = "7.0.0";
-
-  private static final List<String> EVERY_SECTION = List.of("all", "default", "everything");
-
   /** Stock clients read these fields of CLIENT INFO as numbers, and fail if one is missing. */
   private static final String UNKEPT_FIELDS =
-      "age=0 idle=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0"
-          + " tot-mem=0";
+      "sub=0 psub=0 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0";
 
   private final long id;
+  private final Channel channel;
   private final String address;
   private final ClientRegistry clientRegistry;
-  private final Map<Label, String> labels = new EnumMap<>(Label.class);
-  private int protocol = 2;
-  private int unanswered;
-  private long commands;
-  private User user = User.DEFAULT;
+  private final Monitor monitor;
+  private final RequestTracker requests;
+  private final Map<Label, String> labels = new ConcurrentHashMap<>();
+  private volatile int protocol = 2;
+  private volatile User user = User.DEFAULT;
 
-  ClientSession(long id, String address, ClientRegistry clientRegistry) {
+  ClientSession(long id, Channel channel, ClientRegistry clientRegistry) {
     this.id = id;
-    this.address = address;
+    this.channel = channel;
     this.clientRegistry = clientRegistry;
+    address = textOf(channel.remoteAddress());
+    monitor = clientRegistry.monitor();
+    requests = new RequestTracker(monitor, address);
   }
 
-  /** Notes a request that will be {@link #answered}, and the elapsed time at which it came. */
-  void received(List<Bytes> words, ParsedRequest request, long arrivedMillis) {
-    unanswered++;
+  private static String textOf(SocketAddress address) {
+    return address instanceof InetSocketAddress inet
+        ? NetUtil.toSocketAddressString(inet)
+        : String.valueOf(address);
   }
 
-  /** Notes a request that was refused for overload, instead of being received. */
-  void shed(List<Bytes> words, ParsedRequest request) {
-    commands++;
-  }
-
-  /** Notes the reply to the oldest request. One that could not be read was never received. */
-  void answered(ParsedRequest request, RespReply reply) {
-    unanswered = Math.max(0, unanswered - 1);
-    commands++;
+  RequestTracker requests() {
+    return requests;
   }
 
   boolean isOperator() {
@@ -65,6 +68,17 @@ final class ClientSession implements ReplyWriter.Dialogue {
     return protocol == 3;
   }
 
+  /** Completes with the reply, once all that it needs has been found out. */
+  CompletableFuture<RespReply> prepare(ParsedRequest.Report report) {
+    boolean counts =
+        report.request() instanceof SessionRequest.Info(List<String> sections)
+            && InfoReport.countsKeys(sections)
+            && monitor.outage().isEmpty();
+    return counts
+        ? monitor.keys().refresh().thenApply(_ -> report.request())
+        : CompletableFuture.completedFuture(report.request());
+  }
+
   @Override
   public RespReply resolve(RespReply.Deferred deferred) {
     return switch ((SessionRequest) deferred) {
@@ -72,9 +86,9 @@ final class ClientSession implements ReplyWriter.Dialogue {
               Optional<Integer> version,
               Optional<String> name,
               Optional<User> who) -> {
-        user = who.orElse(user);
-        protocol = version.orElse(protocol);
-        name.ifPresent(text -> labels.put(Label.NAME, text));
+        who.ifPresent(it -> user = it);
+        version.ifPresent(it -> protocol = it);
+        name.ifPresent(text -> setLabel(Label.NAME, text));
         yield greeting();
       }
       case SessionRequest.LogIn(User who) -> {
@@ -82,15 +96,33 @@ final class ClientSession implements ReplyWriter.Dialogue {
         yield RespReply.OK;
       }
       case SessionRequest.Set(Label label, String text) -> {
-        labels.put(label, text);
+        setLabel(label, text);
         yield RespReply.OK;
       }
-      case SessionRequest.Info(List<String> sections) -> info(sections);
+      case SessionRequest.Info(List<String> sections) -> {
+        int port = channel.localAddress() instanceof InetSocketAddress own ? own.getPort() : 0;
+        yield new RespReply.Text(InfoReport.of(sections, clientRegistry, port));
+      }
+      case SessionRequest.ListClients(List<Long> ids) ->
+          new RespReply.Text(
+              clientRegistry.sessions(ids).stream()
+                  .map(ClientSession::description)
+                  .collect(Collectors.joining()));
+      case NodeRequest request -> NodeReplies.to(request, monitor);
       case SessionRequest.Ask.ID -> new RespReply.Count(id);
       case SessionRequest.Ask.NAME ->
           label(Label.NAME).isEmpty() ? RespReply.Null.BULK : RespReply.bulk(label(Label.NAME));
-      case SessionRequest.Ask.DESCRIPTION -> description();
+      case SessionRequest.Ask.DESCRIPTION -> new RespReply.Text(description());
     };
+  }
+
+  long id() {
+    return id;
+  }
+
+  private void setLabel(Label label, String text) {
+    labels.put(label, text);
+    requests.named(label(Label.NAME));
   }
 
   private String label(Label label) {
@@ -101,7 +133,7 @@ final class ClientSession implements ReplyWriter.Dialogue {
     return new RespReply.Pairs(
         List.of(
             RespReply.bulk("server"), RespReply.bulk("piecewise"),
-            RespReply.bulk("version"), RespReply.bulk(REDIS_VERSION),
+            RespReply.bulk("version"), RespReply.bulk(InfoReport.REDIS_VERSION),
             RespReply.bulk("proto"), new RespReply.Count(protocol),
             RespReply.bulk("id"), new RespReply.Count(id),
             RespReply.bulk("mode"), RespReply.bulk("standalone"),
@@ -109,51 +141,27 @@ final class ClientSession implements ReplyWriter.Dialogue {
             RespReply.bulk("modules"), RespReply.array()));
   }
 
-  private RespReply description() {
-    return new RespReply.Text(
-        "id=%d addr=%s name=%s db=0 %s unanswered=%d tot-cmds=%d user=%s resp=%d lib-name=%s lib-ver=%s\n"
-            .formatted(
-                id,
-                address,
-                label(Label.NAME),
-                UNKEPT_FIELDS,
-                unanswered,
-                commands,
-                isOperator() ? "operator" : "default",
-                protocol,
-                label(Label.LIBRARY_NAME),
-                label(Label.LIBRARY_VERSION)));
-  }
-
-  private RespReply info(List<String> wanted) {
-    ClientRegistry.Census census = clientRegistry.census();
-    var sections = new LinkedHashMap<String, List<String>>();
-    sections.put(
-        "Server",
-        List.of(
-            "server_name:piecewise",
-            "redis_version:" + REDIS_VERSION,
-            "redis_mode:standalone",
-            "process_id:" + ProcessHandle.current().pid()));
-    sections.put("Clients", List.of("connected_clients:" + census.connected()));
-    sections.put("Memory", List.of("mem_clients_normal:" + census.heldBytes()));
-    sections.put("Persistence", List.of("loading:0"));
-    sections.put(
-        "Stats",
-        List.of(
-            "total_connections_received:" + census.admitted(),
-            "evicted_clients:" + census.evicted()));
-    sections.put("Replication", List.of("role:master"));
-    sections.put("Cluster", List.of("cluster_enabled:0"));
-    if (!wanted.isEmpty() && wanted.stream().noneMatch(EVERY_SECTION::contains)) {
-      sections.keySet().removeIf(title -> wanted.stream().noneMatch(title::equalsIgnoreCase));
-    }
-    List<String> paragraphs =
-        sections.entrySet().stream()
-            .map(
-                each ->
-                    "# " + each.getKey() + "\r\n" + String.join("\r\n", each.getValue()) + "\r\n")
-            .toList();
-    return new RespReply.Text(String.join("\r\n", paragraphs));
+  private String description() {
+    RequestTracker.Activity activity = requests.activity();
+    return new StringJoiner(" ", "", "\n")
+        .add("id=" + id)
+        .add("addr=" + address)
+        .add("laddr=" + textOf(channel.localAddress()))
+        .add("name=" + label(Label.NAME))
+        .add("age=" + activity.ageSeconds())
+        .add("idle=" + activity.idleSeconds())
+        .add(activity.queued() < 0 ? "flags=N" : "flags=x")
+        .add("db=0")
+        .add("multi=" + activity.queued())
+        .add(UNKEPT_FIELDS)
+        .add("tot-mem=" + clientRegistry.heldBy(channel))
+        .add("cmd=" + activity.lastCommand())
+        .add(isOperator() ? "user=operator" : "user=default")
+        .add("resp=" + protocol)
+        .add("tot-cmds=" + activity.answered())
+        .add("unanswered=" + activity.unanswered())
+        .add("lib-name=" + label(Label.LIBRARY_NAME))
+        .add("lib-ver=" + label(Label.LIBRARY_VERSION))
+        .toString();
   }
 }

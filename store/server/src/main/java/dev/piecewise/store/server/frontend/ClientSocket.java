@@ -2,6 +2,7 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -225,16 +226,16 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
           if (requestBacklog.shed(parsedRequest, most)) {
             refusals++;
-            clientSession.shed(words, parsedRequest);
+            clientSession.requests().shed(words, (Call) parsedRequest);
           } else {
-            clientSession.received(words, parsedRequest, since);
-            add(parsedRequest, RequestReader.weight(words));
+            add(words, parsedRequest, RequestReader.weight(words));
           }
         }
         case RespRequest.Oversized(Bytes name, String reason) ->
-            add(CommandTable.refuse(name, RespReply.error(reason)), PROBLEM_BYTES);
+            add(List.of(name), CommandTable.refuse(name, RespReply.error(reason)), PROBLEM_BYTES);
         case RespRequest.Malformed(String reason) ->
             add(
+                List.of(),
                 new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)),
                 PROBLEM_BYTES);
       }
@@ -272,7 +273,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void add(ParsedRequest request, long bytes) {
+  private void add(List<Bytes> words, ParsedRequest request, long bytes) {
+    clientSession.requests().received(words, request);
     requestBacklog.add(request, bytes);
     saidGoodbye = request instanceof ParsedRequest.Goodbye;
   }
@@ -338,6 +340,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     ParsedRequest request = requestBacklog.socketsTurn();
     if (request instanceof ParsedRequest.Goodbye(RespReply respReply)) {
       answerItself(respReply);
+    } else if (request instanceof ParsedRequest.Report report) {
+      answeringItself = true;
+      var _ =
+          clientSession.prepare(report).thenAcceptAsync(this::answerItself, channel.eventLoop());
     } else if (request instanceof ParsedRequest.Admin question) {
       answeringItself = true;
       var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
@@ -402,7 +408,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(RespReply respReply, ByteBuf out) {
     limit.replied();
-    clientSession.answered(requestBacklog.oldest(), respReply);
+    clientSession.requests().answered(respReply);
     List<RespReply> refusals = requestBacklog.answered(respReply);
     writer.write(respReply, out);
     for (RespReply refusal : refusals) {

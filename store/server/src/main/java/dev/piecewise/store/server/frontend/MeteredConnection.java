@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.channel.Channel;
 
 /**
@@ -15,10 +16,12 @@ final class MeteredConnection implements Machine<Object> {
   private final Connection connection;
   private final Channel channel;
   private final PauseDetector pauses;
+  private final Monitor monitor;
   private long reportedBytes;
   private long pausedUntilMillis = PauseDetector.NO_PAUSE;
 
-  MeteredConnection(Connection connection, Channel channel, PauseDetector pauses) {
+  MeteredConnection(Connection connection, Channel channel, PauseDetector pauses, Monitor monitor) {
+    this.monitor = monitor;
     this.pauses = pauses;
     this.connection = connection;
     this.channel = channel;
@@ -30,6 +33,11 @@ final class MeteredConnection implements Machine<Object> {
     if (latestMillis != pausedUntilMillis) {
       pausedUntilMillis = latestMillis;
       connection.receive(new SocketProtocol.Paused(latestMillis), context);
+    }
+    if (message instanceof SocketProtocol.Calls calls && monitor.outage().isPresent()) {
+      // A node that cannot serve refuses them at once, as it does those from before a pause.
+      long untilMillis = Math.max(pausedUntilMillis, calls.arrivedMillis() + 1);
+      connection.receive(new SocketProtocol.Paused(untilMillis), context);
     }
     connection.receive(message, context);
     long held = connection.heldBytes();

@@ -90,7 +90,11 @@ final class RequestBacklog {
     arrivedMillis = millis;
   }
 
-  void add(ParsedRequest request, long weight) {
+  void add(ParsedRequest parsed, long weight) {
+    ParsedRequest request =
+        insideMulti && parsed instanceof ParsedRequest.Report report
+            ? report.insideMulti()
+            : parsed;
     withSocket.add(new Entry(request, weight, arrivedMillis));
     bytes += weight;
     wideRequests += isWide(request) ? 1 : 0;
@@ -116,11 +120,6 @@ final class RequestBacklog {
   /** The oldest request if the connection is not the one to answer it, or else null. */
   ParsedRequest socketsTurn() {
     return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
-  }
-
-  /** The request that the next reply is for. */
-  ParsedRequest oldest() {
-    return (withConnection.isEmpty() ? withSocket : withConnection).getFirst().request;
   }
 
   /** Notes the reply to the oldest request, and returns the refusals that must follow it. */

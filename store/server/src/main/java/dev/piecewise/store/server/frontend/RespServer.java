@@ -10,13 +10,13 @@ import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -38,6 +38,7 @@ public final class RespServer implements AutoCloseable {
 
   private final Semaphore overflowing = new Semaphore(MOST_OVERFLOWING);
   private final Node node;
+  private final Monitor monitor;
   private final List<Ref<Store.Request>> coordinators;
   private final ClientRegistry clientRegistry;
   private final ClientSocket.Shared shared;
@@ -53,12 +54,19 @@ public final class RespServer implements AutoCloseable {
    * @param coordinators running on this node; best is one on each event loop
    * @throws IOException if the address cannot be bound
    */
-  public RespServer(Node node, List<Ref<Store.Request>> coordinators, RespServerSettings settings)
+  public RespServer(
+      Node node,
+      List<Ref<Store.Request>> coordinators,
+      RespServerSettings settings,
+      Monitor monitor)
       throws IOException {
     this.node = node;
+    this.monitor = monitor;
     this.coordinators = List.copyOf(coordinators);
-    this.clientRegistry = new ClientRegistry(settings.maxClients(), settings.clientMemoryBytes());
-    var table = new CommandTable(settings.allowFlush(), settings.isOperatorToken());
+    this.clientRegistry =
+        new ClientRegistry(settings.maxClients(), settings.clientMemoryBytes(), monitor);
+    var table =
+        new CommandTable(settings.allowFlush(), settings.isOperatorToken(), monitor::outage);
     this.shared =
         new ClientSocket.Shared(
             table,
@@ -107,6 +115,10 @@ public final class RespServer implements AutoCloseable {
     clientRegistry.all().forEach(InputAge::catchUp);
   }
 
+  public int connectedClients() {
+    return clientRegistry.census().connected();
+  }
+
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
   }
@@ -123,12 +135,12 @@ public final class RespServer implements AutoCloseable {
   }
 
   private void welcome(Channel client) {
-    long id = clientRegistry.admit(client);
-    if (id == 0) {
+    ClientSession clientSession = clientRegistry.admit(client);
+    if (clientSession == null) {
       overflow(client);
       return;
     }
-    Ref<Store.Request> coordinator = coordinatorFor(client, id);
+    Ref<Store.Request> coordinator = coordinatorFor(client, clientSession.id());
     Ref<SocketProtocol.Output> socket =
         node.attach(coordinator, _ -> new SocketAdapter(client), SocketProtocol.SOCKET);
     Ref<SocketProtocol.Input> connection =
@@ -138,10 +150,12 @@ public final class RespServer implements AutoCloseable {
                 new MeteredConnection(
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD),
                     client,
-                    pauses),
+                    pauses,
+                    monitor),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
     Ref<Store.Reply> asker = connection.as(Store.CLIENT);
+    monitor.track(connection, clientSession.requests());
     Runnable announce =
         () -> node.send(coordinator.as(Store.DEPARTURES), new Store.Departure(asker));
     client
@@ -149,11 +163,11 @@ public final class RespServer implements AutoCloseable {
         .addListener(
             _ -> {
               clientRegistry.remove(client);
+              monitor.forget(connection);
               node.stop(connection, announce);
               node.stop(socket, () -> clientRegistry.release(client));
             });
-    String address = NetUtil.toSocketAddressString((InetSocketAddress) client.remoteAddress());
-    var clientSession = new ClientSession(id, address, clientRegistry);
+
     IntSupplier mostUnanswered =
         () ->
             node.inspectNow(coordinator, Coordinator.class)

@@ -15,6 +15,7 @@ import dev.piecewise.store.replication.IncarnationRecord;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.generation.GenerationAdmin;
+import dev.piecewise.store.server.monitor.Monitor;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.table.TableReplica;
@@ -53,6 +54,7 @@ final class AdminCommands implements AutoCloseable {
   private final ConfigSource configSource;
   private final Path folder;
   private final Node node;
+  private final Monitor monitor;
   private final GenerationAdmin generations;
   private final ChangeSubmitter changeSubmitter;
   private final ProgressHistory history;
@@ -65,7 +67,9 @@ final class AdminCommands implements AutoCloseable {
       Path folder,
       Node node,
       WitnessAccess witnessAccess,
-      GenerationAdmin generations) {
+      GenerationAdmin generations,
+      Monitor monitor) {
+    this.monitor = monitor;
     this.generations = generations;
     this.configSource = configSource;
     this.config = config;
@@ -85,6 +89,8 @@ final class AdminCommands implements AutoCloseable {
       case String it when alone && it.equals("CONFIG") -> inJson(this::addresses);
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
+      case String it when alone && it.equals("HOTKEYS") ->
+          inJson(() -> monitor.hotKeys().report(System.nanoTime()));
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") ->
@@ -171,6 +177,7 @@ final class AdminCommands implements AutoCloseable {
         node.id(),
         ProcessHandle.current().pid(),
         folder.toString(),
+        config.node(node.id()).http(),
         marks.getOrDefault("coordinated", 0L),
         marks.getOrDefault("elected", 0L),
         node.isVerified(),
@@ -197,7 +204,7 @@ final class AdminCommands implements AutoCloseable {
             ? node.inspect(
                 address.as(DirectoryProtocol.DIRECTORY),
                 PlacementDirectory.class,
-                it -> new Duty(it.isServing(), 0, 0, 0))
+                it -> new Duty(it.isServing(), 0, 0, 0, 0))
             : node.inspect(address.as(Shard.REPLICA), Participant.class, Participant::status)
                 .thenApply(
                     votes ->
@@ -205,7 +212,8 @@ final class AdminCommands implements AutoCloseable {
                             votes.serving(),
                             votes.undecided(),
                             votes.orphaned(),
-                            votes.permanentIds()));
+                            votes.permanentIds(),
+                            votes.keys()));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
@@ -221,6 +229,7 @@ final class AdminCommands implements AutoCloseable {
                         duty.join().undecided(),
                         duty.join().orphaned(),
                         duty.join().permanentIds(),
+                        duty.join().keys(),
                         log.join().registrations().stream()
                             .collect(
                                 Collectors.toMap(
@@ -248,5 +257,5 @@ final class AdminCommands implements AutoCloseable {
     history.close();
   }
 
-  private record Duty(boolean serving, int undecided, int orphaned, long permanentIds) {}
+  private record Duty(boolean serving, int undecided, int orphaned, long permanentIds, long keys) {}
 }

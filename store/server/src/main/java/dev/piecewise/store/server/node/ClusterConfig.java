@@ -41,19 +41,21 @@ public record ClusterConfig(
    *     journal entry covers it
    * @param joined it came after the founding
    * @param removed it has left for good, and is listed only to keep its id taken
+   * @param http where it serves metrics and the status page, or null for nowhere
    */
   public record Member(
       Address client,
       Address peer,
       boolean coordinatorOnly,
       boolean joined,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Address http) {
     public Member {
       require(client != null && peer != null, "each node needs a client and a peer address");
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
-      this(client, peer, coordinatorOnly, joined, false);
+      this(client, peer, coordinatorOnly, joined, false, null);
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly) {
@@ -61,11 +63,15 @@ public record ClusterConfig(
     }
 
     public Member asJoined() {
-      return new Member(client, peer, coordinatorOnly, true, removed);
+      return new Member(client, peer, coordinatorOnly, true, removed, http);
     }
 
     public Member asRemoved() {
-      return new Member(client, peer, coordinatorOnly, joined, true);
+      return new Member(client, peer, coordinatorOnly, joined, true, http);
+    }
+
+    public Member withHttp(Address address) {
+      return new Member(client, peer, coordinatorOnly, joined, removed, address);
     }
 
     Addresses addresses() {
@@ -190,7 +196,8 @@ public record ClusterConfig(
                   ? !listed || node(charted.id()).coordinatorOnly()
                   : charted.role() == Role.COORDINATOR_ONLY,
               !listed || node(charted.id()).joined(),
-              removed || (listed && node(charted.id()).removed()));
+              removed || (listed && node(charted.id()).removed()),
+              listed ? node(charted.id()).http() : null);
       if (listed) {
         updated.set(charted.id(), member);
       } else {
@@ -241,6 +248,17 @@ public record ClusterConfig(
 
   public ClusterConfig withNodes(List<Member> others) {
     return new ClusterConfig(name, shards, others, tuning, founding);
+  }
+
+  public ClusterConfig withHttp(int id, Address address) {
+    var changed = new ArrayList<>(nodes);
+    changed.set(id, node(id).withHttp(address));
+    return withNodes(changed);
+  }
+
+  /** As an earlier release would have described it. */
+  public ClusterConfig withoutHttp() {
+    return withNodes(nodes.stream().map(node -> node.withHttp(null)).toList());
   }
 
   public ClusterConfig withTuning(Tuning other) {

@@ -12,6 +12,7 @@ import java.util.Objects;
  * can answer however broken the cluster is. Counts begin when its process does.
  *
  * @param identity see {@link ClusterConfig#identity}
+ * @param http where it serves metrics and the status page, or null
  * @param coordinated the transactions that its coordinators have answered
  * @param elections the elections that its replicas have won
  * @param verified whether every checksum in its folder has been seen to hold since its start
@@ -28,6 +29,7 @@ public record NodeReport(
     int id,
     long pid,
     String data,
+    Address http,
     long coordinated,
     long elections,
     boolean verified,
@@ -70,6 +72,7 @@ public record NodeReport(
    * @param orphaned those of them that another shard has forgotten, so that only {@code recover}
    *     can decide them
    * @param permanentIds the outcomes of undated ids that it keeps, as the leader
+   * @param keys how many have a value, as the leader counts them
    * @param epochs by node, the epoch of the process that its log has registered
    */
   public record Replica(
@@ -83,6 +86,7 @@ public record NodeReport(
       int inDoubt,
       int orphaned,
       long permanentIds,
+      long keys,
       Map<Integer, Long> epochs) {
     public enum State {
       /**

@@ -73,8 +73,14 @@ public final class NodeSupervisor {
     } catch (InterruptedException | ExecutionException | TimeoutException | RuntimeException e) {
       log.error("This node cannot start again", e);
     } finally {
-      Runtime.getRuntime().halt(1);
+      halt(1);
     }
+  }
+
+  /** The log is written in the background, and closing it waits for that. */
+  private static void halt(int exitCode) {
+    System.err.close();
+    Runtime.getRuntime().halt(exitCode);
   }
 
   private static boolean mayPass(Throwable failure) {
@@ -89,10 +95,10 @@ public final class NodeSupervisor {
       if (failure instanceof NodeRemoved) {
         // Success, so that a service manager which restarts failures leaves the node stopped.
         log.warn(failure.getMessage());
-        Runtime.getRuntime().halt(0);
+        halt(0);
       } else if (failure instanceof StartRefused) {
         log.warn(failure.getMessage());
-        Runtime.getRuntime().halt(REFUSED);
+        halt(REFUSED);
       } else if (failure instanceof HistoryAbandoned) {
         log.warn(failure.getMessage());
         return failure;

@@ -9,19 +9,36 @@ import java.time.Duration;
  * What this process has used. Memory and writes are 0 where there is no {@code /proc}.
  *
  * @param writtenBytes sent towards the disk, in whole pages: the log, flushes and compactions
+ * @param systemCpuMillis the part of {@code cpuMillis} that was spent in the kernel
  */
 public record ResourceUsage(
-    long cpuMillis, long residentBytes, long peakResidentBytes, long writtenBytes) {
+    long cpuMillis,
+    long residentBytes,
+    long peakResidentBytes,
+    long writtenBytes,
+    long systemCpuMillis) {
   static ResourceUsage now() {
     return of(ProcessHandle.current());
   }
 
   public static ResourceUsage of(ProcessHandle process) {
+    long systemCpuMillis = systemCpuMillis(process);
     return new ResourceUsage(
         process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         1024 * field(process, "status", "VmRSS:"),
         1024 * field(process, "status", "VmHWM:"),
-        field(process, "io", "write_bytes:"));
+        field(process, "io", "write_bytes:"),
+        systemCpuMillis);
+  }
+
+  /** The 15th field of {@code stat}, in hundredths of a second. The 2nd may hold spaces. */
+  private static long systemCpuMillis(ProcessHandle process) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + process.pid(), "stat"));
+      return 10 * Long.parseLong(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[13]);
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static long field(ProcessHandle process, String file, String label) {

@@ -23,6 +23,8 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.frontend.RespServer;
 import dev.piecewise.store.server.frontend.RespServerSettings;
+import dev.piecewise.store.server.monitor.Monitor;
+import dev.piecewise.store.server.monitor.NodeSampler;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessLocation;
 import dev.piecewise.store.server.witness.WitnessStore;
@@ -59,12 +61,14 @@ public final class StoreNode implements AutoCloseable {
   private final Path folder;
   private final NodeWiring nodeWiring;
   private final Codec codec = NodeWiring.codec();
+  private final Monitor monitor = new Monitor();
   private final Node node;
   private final WitnessAccess witnessAccess;
   private final GenerationWiring generations;
   private final Consumer<Throwable> onFailure;
   private AdminCommands adminCommands;
   private RespServer door;
+  private NodeSampler sampler;
   private String storedWitness;
 
   private StoreNode(
@@ -267,7 +271,16 @@ public final class StoreNode implements AutoCloseable {
     Address address = config.node(node.id()).client();
     adminCommands =
         new AdminCommands(
-            config, configSource, folder, node, witnessAccess, generations.admin(witnessAccess));
+            config,
+            configSource,
+            folder,
+            node,
+            witnessAccess,
+            generations.admin(witnessAccess),
+            monitor);
+    monitor.start(node, nodeWiring.coordinators().getFirst());
+    sampler =
+        new NodeSampler(node, monitor, adminCommands::report, () -> adminCommands.host().chart());
     var settings =
         new RespServerSettings(
             address.resolve(),
@@ -278,10 +291,23 @@ public final class StoreNode implements AutoCloseable {
             generations::mayServe,
             nodeWiring.clientMemoryBytes());
     try {
-      door = new RespServer(node, nodeWiring.coordinators(), settings);
+      door = new RespServer(node, nodeWiring.coordinators(), settings, monitor);
     } catch (IOException failure) {
       throw cannotListen("clients", address, failure);
     }
+  }
+
+  public Monitor monitor() {
+    return monitor;
+  }
+
+  public int connectedClients() {
+    return door.connectedClients();
+  }
+
+  /** Has it log elections, lost peers and the like, which a scratch node must not. */
+  public void logEvents() {
+    sampler.logEvents();
   }
 
   static StartRefused cannotUse(Path folder, IOException failure) {
@@ -347,9 +373,13 @@ public final class StoreNode implements AutoCloseable {
 
   @Override
   public void close() {
+    monitor.stop();
     generations.close();
     if (door != null) {
       door.close();
+    }
+    if (sampler != null) {
+      sampler.close();
     }
     if (adminCommands != null) {
       adminCommands.close();
@@ -376,6 +406,7 @@ public final class StoreNode implements AutoCloseable {
                 Witness.WRITER,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
+        .observer(monitor)
         .eventLoops(nodeWiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))

@@ -36,6 +36,11 @@ public sealed interface RespReply {
   non-sealed interface Deferred extends RespReply {
     /** The client's words that it keeps until then. */
     List<String> words();
+
+    /** About how large the reply will be. */
+    default long replyBytes() {
+      return 512;
+    }
   }
 
   /** An error of the general kind. */
@@ -64,7 +69,8 @@ public sealed interface RespReply {
       case Array(List<RespReply> items) ->
           framing + items.stream().mapToLong(RespReply::weight).sum();
       case Deferred deferred ->
-          32 * framing + deferred.words().stream().mapToLong(it -> 3 * framing + it.length()).sum();
+          deferred.replyBytes()
+              + deferred.words().stream().mapToLong(it -> 3 * framing + it.length()).sum();
       default -> framing;
     };
   }

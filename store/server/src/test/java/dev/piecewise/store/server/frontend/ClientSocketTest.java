@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.monitor.Monitor;
 import dev.piecewise.store.server.resp.RespReply;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,7 +30,7 @@ class ClientSocketTest {
   private static final int CLIENT_MEMORY = 4 << 20;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final ClientRegistry clientRegistry = new ClientRegistry(2, CLIENT_MEMORY);
+  private final ClientRegistry clientRegistry = new ClientRegistry(2, CLIENT_MEMORY, new Monitor());
   private int unanswered;
   private SocketProtocol.Calls lastCalls;
 
@@ -44,7 +45,7 @@ class ClientSocketTest {
             () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
-    var clientSession = new ClientSession(clientRegistry.admit(channel), "test", clientRegistry);
+    var clientSession = clientRegistry.admit(channel);
     channel.freezeTime();
     channel
         .pipeline()

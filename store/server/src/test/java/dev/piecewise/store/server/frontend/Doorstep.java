@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.SerialStore;
+import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.channel.EventLoop;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -70,7 +71,8 @@ final class Doorstep implements AutoCloseable {
                 Doorstep::admin,
                 () -> true,
                 maxClients,
-                clientMemoryBytes));
+                clientMemoryBytes),
+            new Monitor());
   }
 
   Client connect() throws IOException {

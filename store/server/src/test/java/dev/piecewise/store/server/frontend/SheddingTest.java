@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.SocketProtocol;
+import dev.piecewise.store.server.monitor.Monitor;
 import dev.piecewise.store.server.resp.RespReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -30,7 +31,7 @@ class SheddingTest {
   @BeforeEach
   void connect() {
     channel.freezeTime();
-    var clientRegistry = new ClientRegistry(1, Long.MAX_VALUE);
+    var clientRegistry = new ClientRegistry(1, Long.MAX_VALUE, new Monitor());
     var shared =
         new ClientSocket.Shared(
             new CommandTable(false),
@@ -39,7 +40,7 @@ class SheddingTest {
             () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
-    var clientSession = new ClientSession(clientRegistry.admit(channel), "client", clientRegistry);
+    var clientSession = clientRegistry.admit(channel);
     channel
         .pipeline()
         .addLast(new ClientSocket(channel, clientSession, shared, () -> advice, this::pass));
