@@ -128,9 +128,14 @@ final class ReadinessProbe implements Machine<Shard.Reply> {
 
   @Override
   public void receive(Shard.Reply reply, Context context) {
-    if (!(reply instanceof Shard.Leader hint)) {
-      return;
+    if (reply instanceof Shard.Leader hint) {
+      hear(hint, context);
+    } else if (reply instanceof Shard.Relocated(ShardMap.Owner owner)) {
+      owner.nodes().forEach(node -> follow(Shard.REPLICA.at(node, owner.name()), context));
     }
+  }
+
+  private void hear(Shard.Leader hint, Context context) {
     if (hint.node() != context.self().node()) {
       ticksSincePeer = 0;
     }
@@ -138,9 +143,10 @@ final class ReadinessProbe implements Machine<Shard.Reply> {
     if (hint.leader() == hint.node()) {
       leader = named;
       becomeReady();
-    } else if (hint.leader() != Shard.NO_LEADER && silentTicks > 0 && followed.add(named)) {
-      probe(named, context);
-    }
+    } else if (hint.leader() != Shard.NO_LEADER ) { follow(named, context); } }
+
+  private void follow(Ref<Shard.Request> replica, Context context) {
+    if (silentTicks > 0 && followed.add(replica)) { probe(replica, context); }
   }
 
   private void becomeReady() {
