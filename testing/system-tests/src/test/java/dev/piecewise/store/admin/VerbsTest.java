@@ -40,7 +40,7 @@ class VerbsTest {
       JsonNode node = status.at("/nodes/3");
       assertThat(node.fieldNames())
           .toIterable()
-          .containsExactly("id", "client", "peer", "pid", "data", "state", "coordinated");
+          .containsExactly("id", "client", "peer", "http", "pid", "data", "state", "coordinated");
       assertThat(node.get("client").asText()).isEqualTo("127.0.0.1:" + (cluster.port(0) + 3));
       assertThat(node.get("peer").asText()).startsWith("127.0.1.4:");
       assertThat(ProcessHandle.of(node.get("pid").asLong())).isPresent();

@@ -143,10 +143,15 @@ final class ReadinessProbe implements Machine<Shard.Reply> {
     if (hint.leader() == hint.node()) {
       leader = named;
       becomeReady();
-    } else if (hint.leader() != Shard.NO_LEADER ) { follow(named, context); } }
+    } else if (hint.leader() != Shard.NO_LEADER) {
+      follow(named, context);
+    }
+  }
 
   private void follow(Ref<Shard.Request> replica, Context context) {
-    if (silentTicks > 0 && followed.add(replica)) { probe(replica, context); }
+    if (silentTicks > 0 && followed.add(replica)) {
+      probe(replica, context);
+    }
   }
 
   private void becomeReady() {
