@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -115,7 +116,8 @@ class NodeAgentTest {
     answer(nodeAgent, 3, false, END.shard());
     assertThat(outcomeAfterAPause(nodeAgent)).isEmpty();
     answer(nodeAgent, 4, false, END.shard());
-    assertThat(outcomeAfterAPause(nodeAgent)).contains(new Log.RollbackCheckResult(END, false));
+    assertThat(outcomeAfterAPause(nodeAgent))
+        .contains(new Log.RollbackCheckResult(END, false, List.of(SlotRange.ALL)));
   }
 
   /** The commit may have been on the silent one, and on a disk that has gone back. */
@@ -168,7 +170,7 @@ class NodeAgentTest {
     addressees.clear();
     follower.receive(
         new DirectoryProtocol.IndirectRollbackCheck(
-            new DirectoryProtocol.RollbackCheck(detour.canvass().ends(), 7, round()), 4),
+            new DirectoryProtocol.RollbackCheck(detour.canvass().ends(), 7, round(), List.of()), 4),
         context());
     answerIn(1, true, 4, follower);
 
@@ -283,6 +285,7 @@ class NodeAgentTest {
               case "self" -> DirectoryProtocol.HOST.at(SELF);
               case "disk" -> empty;
               case "incarnation" -> 1L;
+              case "mark" -> null;
               case "isDiskHung" -> diskHung;
               case "send" -> addressees.add(arguments[0]) && messages.add(arguments[1]);
               case "setTimer" -> timers.add(arguments[0]);

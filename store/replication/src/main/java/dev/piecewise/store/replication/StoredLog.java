@@ -4,6 +4,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.replication.RaftEntry.Command;
 import dev.piecewise.store.replication.RaftEntry.Configuration;
@@ -282,6 +283,11 @@ final class StoredLog {
                     shard, it.index(), it.incarnation(), lastMark.term(), positionAt(last)));
   }
 
+  /** How far this log came under each of its origins, if it ends at this place. */
+  LogExtent extentTo(LogDependency end) {
+    return history().reachTo(end, origin -> reachSince(origin).orElseThrow());
+  }
+
   LogDependencies citations() {
     return logDependencies;
   }
@@ -443,7 +449,8 @@ final class StoredLog {
         before.members(),
         before.registrations(),
         before.history(),
-        cited());
+        cited(),
+        before.unchecked());
   }
 
   /** Gives up this log for an empty one after a committed base, which the client has saved. */
