@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.TransactionIds;
@@ -60,6 +61,7 @@ final class Keyspace {
 
   /** It always writes, since a chunk may have replaced a child's row. */
   void noteLoss(long name, long forcedAt) {
+    writePipeline.changeLog().endSubscriptions();
     lastLoss = new ShardRow.LastLoss(name, forcedAt);
     writePipeline.put(RowKeys.LAST_LOSS, lastLoss);
   }
@@ -120,6 +122,16 @@ final class Keyspace {
               !TransactionIds.isDated(idClaim.id())));
     }
     logCountUnless(before);
+    if (writePipeline.changeLog().isOn()) {
+      writePipeline.changeLog().append(describe(subtransaction, acrossShards));
+    }
+  }
+
+  private static ChangeBatch.Commit describe(
+      Subtransaction own, Optional<PendingRequest> acrossShards) {
+    return acrossShards
+        .map(it -> new ChangeBatch.Commit(own, Optional.of(it.attemptId), it.slots.size(), own.equals(it.subtransaction)))
+        .orElseGet(() -> new ChangeBatch.Commit(own, Optional.empty(), 1, true));
   }
 
   /** The attempt that committed stays on record, since an {@link OutcomeSearch} may need it. */
@@ -137,6 +149,7 @@ final class Keyspace {
             !TransactionIds.isDated(id)));
     logCountUnless(before);
     writePipeline.keepReadsBehind();
+    writePipeline.changeLog().endSubscriptions();
   }
 
   /** Adds an undated id's outcome that the first release wrote to the count. */

@@ -8,5 +8,6 @@ enum LeaderTimer {
   GROW_OLDER,
   SWEEP,
   COPY_PAGE,
-  RESEND_PARCEL
+  RESEND_PARCEL,
+  CHANGE_LOG_LEASE
 }

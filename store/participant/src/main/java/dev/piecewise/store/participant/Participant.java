@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -47,6 +48,7 @@ public final class Participant implements Machine<Object> {
           ClockPoll.REPLICA,
           FollowerRelay.REPLICA,
           RecoveryPointCheck.SHARD,
+          Backup.SHARD,
           Table.CLIENT);
 
   /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
@@ -155,6 +157,11 @@ public final class Participant implements Machine<Object> {
   /** Whether its table leads, as far as it knows. What it is asked is then not dropped. */
   public boolean leads() {
     return shardLeader != null;
+  }
+
+  /** Whether it leads, and keeps a change log for some backup. */
+  public boolean logsChanges() {
+    return shardLeader != null && shardLeader.logsChanges();
   }
 
   /** What it has been told of where the shards are. */
@@ -282,6 +289,7 @@ public final class Participant implements Machine<Object> {
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
+      case Backup.Request request -> shardLeader.take(request, context);
       case ClockPoll.Reading reading -> shardLeader.take(reading, context);
       case RecoveryPointCheck.Question question -> shardLeader.take(question, context);
       case RecoveryPointCheck.Verified answer ->

@@ -13,7 +13,8 @@ enum ReadPurpose {
   COPY,
   ADOPTION,
   OUTCOMES,
-  VOTES;
+  VOTES,
+  BACKUP;
 
   private static final ReadPurpose[] BY_ID = values();
 

@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  * d cursor key     Data          (a cursor is the slot, then a hash of the key)
  * e cursor key     Deletion
  * f cursor id      Recorded
+ * j sequence       LoggedChanges
  * m name           Key count, Ownership record, CopyProgress, Final chunk, Inheritance and LatestMove: the shard's own
- * s name           Watermarks, Generation, LastLoss, and the progress of upkeep
+ * s name           Watermarks, Generation, LastLoss, ChangeLogHead, and the progress of upkeep
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
  * x row            Changed
@@ -33,6 +34,7 @@ public final class RowKeys {
   static final Bytes AGING = Bytes.of("sa");
   static final Bytes FORGETTING = Bytes.of("sf");
   static final Bytes THINNED = Bytes.of("st");
+  static final Bytes CHANGE_LOG_HEAD = Bytes.of("sj");
   static final Bytes KEY_COUNT = Bytes.of("mc");
   static final Bytes OWNERSHIP = Bytes.of("md");
   static final Bytes FINAL_CHUNK = Bytes.of("mb");
@@ -48,7 +50,7 @@ public final class RowKeys {
       List.of(WATERMARKS, GENERATION, KEY_COUNT, OWNERSHIP, FINAL_CHUNK, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
-  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS);
+  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS, CHANGE_LOG_HEAD);
 
   /** The range of rows that may expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");
@@ -68,6 +70,7 @@ public final class RowKeys {
   private static final byte DATA = 'd';
   private static final byte DELETION = 'e';
   private static final byte ID = 'f';
+  private static final byte CHANGE_BATCH = 'j';
   private static final byte UNDECIDED = 'u';
   private static final byte VOTE = 'v';
   private static final int PLACE_BYTES = 1 + Short.BYTES + Integer.BYTES;
@@ -164,6 +167,16 @@ public final class RowKeys {
 
   public static Bytes id(Bytes id) {
     return placed(ID, ScanCursors.of(id), id);
+  }
+
+  /** Just before the ids with this cursor. */
+  static Bytes idsFrom(long cursor) {
+    return placed(ID, cursor, Bytes.EMPTY);
+  }
+
+  static Bytes changeBatch(long sequence) {
+    return Bytes.wrap(
+        ByteBuffer.allocate(1 + Long.BYTES).put(CHANGE_BATCH).putLong(sequence).array());
   }
 
   static Range idsIn(int slot) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -44,6 +45,7 @@ final class ShardLeader {
   private final PartialVoteCollector partialVoteCollector;
   private final PrepareHandler prepareHandler;
   private final KeyScans keyScans;
+  private final BackupHandler backupHandler;
   private final SplitSender splitSender;
   private final SplitReceiver splitReceiver;
   private final MoveHandler moveHandler;
@@ -136,6 +138,7 @@ final class ShardLeader {
             participantSettings);
     keyScans =
         new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
+    backupHandler = new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
     splitSender =
         new SplitSender(
             shard,
@@ -244,6 +247,10 @@ final class ShardLeader {
 
   Optional<SlotRange> servedSlots() {
     return isServing() ? Optional.of(slotOwnership.slots()) : Optional.empty();
+  }
+
+  boolean logsChanges() {
+    return writePipeline.changeLog().isOn();
   }
 
   boolean isAtRest() {
@@ -412,6 +419,13 @@ final class ShardLeader {
     moveOn(context);
   }
 
+  void take(Backup.Request request, Context context) {
+    if (shardAdmission.hasRoomToResolve()) {
+      backupHandler.take(request);
+    }
+    moveOn(context);
+  }
+
   void take(ClockPoll.Reading reading, Context context) {
     clocks.heard(reading);
     aging.ifPresent(it -> it.sweepIfDue(context));
@@ -452,6 +466,7 @@ final class ShardLeader {
           partialVoteCollector.scanned(rows, voteGarbageCollector.forgottenBelow(), context);
       case COPY -> splitSender.scanned(rows, context);
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
+      case BACKUP -> backupHandler.found(rows, context);
       case ADOPTION -> {
         if (splitChildRecovery.found(rows, context)) {
           recovery.beginAgain(context);
@@ -470,6 +485,7 @@ final class ShardLeader {
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitSender.askForPage(context);
       case RESEND_PARCEL -> splitSender.overdue(context);
+      case CHANGE_LOG_LEASE -> writePipeline.changeLog().tick(context);
     }
     moveOn(context);
   }
@@ -585,6 +601,7 @@ final class ShardLeader {
 
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     aging.ifPresent(RetentionSweeper::dropProgress);
+    writePipeline.changeLog().forgetRecovered();
     for (Disk.Row row : rows) {
       switch (row.value()) {
         case ShardRow.Watermarks watermarks -> {
@@ -604,6 +621,7 @@ final class ShardLeader {
             splitSender.recover(finalSplitChunk, context);
         case ShardRow.LastReceivedChunk lastReceivedChunk ->
             splitReceiver.recover(lastReceivedChunk);
+        case ShardRow.ChangeLogHead head -> writePipeline.changeLog().recover(head);
         case ShardRow.LatestMove move -> moveHandler.recover(move);
         default -> throw new BrokenPromise("the summary has only rows of its own kinds");
       }
@@ -659,6 +677,7 @@ final class ShardLeader {
         Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
+      backupHandler.advance(context);
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
       uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));

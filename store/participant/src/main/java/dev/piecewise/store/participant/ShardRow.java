@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.backup.ChangeBatch;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Op;
@@ -294,6 +296,56 @@ public sealed interface ShardRow extends Table.Sized {
 
   /** Moves of a lower epoch are ignored. */
   record LatestMove(long epoch) implements ShardRow {}
+
+  /**
+   * Where the {@link ChangeLog} stands. A split's child inherits it, but none of the batches.
+   *
+   * @param origin the recovery point of the log that it was written in
+   * @param trimmed the batches up to this one are deleted
+   * @param loggedBytes the weight of all batches so far
+   */
+  record ChangeLogHead(
+      LogDependency origin, long sequence, long trimmed, long loggedBytes, List<Subscription> subscriptions)
+      implements ShardRow {
+    public ChangeLogHead {
+      subscriptions = List.copyOf(subscriptions);
+    }
+  }
+
+  /**
+   * A reader of the {@link ChangeLog}.
+   *
+   * @param acknowledged it needs only the batches after this one
+   * @param idleTicks since it last read to the end
+   * @param caughtUpAtBytes the log's {@code loggedBytes} at that time
+   */
+  record Subscription(
+      long subscriber, long acknowledged, int leaseTicks, int idleTicks, long caughtUpAtBytes) {
+    Subscription acknowledging(long batch) {
+      return new Subscription(
+          subscriber, Math.max(acknowledged, batch), leaseTicks, idleTicks, caughtUpAtBytes);
+    }
+
+    Subscription renewed(long loggedBytes) {
+      return new Subscription(subscriber, acknowledged, leaseTicks, 0, loggedBytes);
+    }
+
+    Subscription older() {
+      return new Subscription(subscriber, acknowledged, leaseTicks, idleTicks + 1, caughtUpAtBytes);
+    }
+  }
+
+  /** A batch of the {@link ChangeLog}. */
+  record LoggedChanges(ChangeBatch batch) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      int bytes = OVERHEAD_BYTES * (1 + batch.dependencies().size());
+      for (ChangeBatch.Commit commit : batch.commits()) {
+        bytes += OVERHEAD_BYTES + bytesOf(commit.part());
+      }
+      return bytes;
+    }
+  }
 
   /** About how much memory a part takes. */
   static int bytesOf(Subtransaction subtransaction) {

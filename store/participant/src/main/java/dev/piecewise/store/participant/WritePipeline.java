@@ -32,6 +32,7 @@ final class WritePipeline {
   private final int batchBytes;
   private final Deque<Round> sent = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
+  private final ChangeLog changeLog = new ChangeLog(this);
   private Round open = new Round();
   private long writesSent;
   private long writesDone;
@@ -85,6 +86,10 @@ final class WritePipeline {
     this.batchBytes = batchBytes;
     start = leadershipStart.position();
     leadershipStart.dependencies().forEach(it -> allDependencies.put(it.shard(), it));
+  }
+
+  ChangeLog changeLog() {
+    return changeLog;
   }
 
   void put(Bytes row, ShardRow value) {
@@ -255,7 +260,7 @@ final class WritePipeline {
   void flush(Context context) {
     Ref<Table.Request> table = context.self(Table.REPLICA);
     if (hasUnsentChanges()) {
-
+      changeLog.beforeWrite(nextDependencies.values());
       // A committed write proves the leadership just as well as a confirmation.
       context.send(
           table,

@@ -86,7 +86,7 @@ public final class ParticipantPieces {
   }
 
   /** The same settings, with timers of two steps, and thinning as soon as forgetting stalls. */
-  static ParticipantSettings withUpkeep(ParticipantSettings participantSettings) {
+  public static ParticipantSettings withUpkeep(ParticipantSettings participantSettings) {
     return new ParticipantSettings(
         participantSettings.limits(),
         participantSettings.patience(),

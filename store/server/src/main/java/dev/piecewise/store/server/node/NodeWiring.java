@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -83,7 +84,7 @@ public final class NodeWiring {
             ReplicaSupervisor.INTERFACES,
             PlacementDirectory.INTERFACES,
             AutoSplitter.INTERFACES,
-            List.<Interface<?>>of(Witness.STORE))
+            List.<Interface<?>>of(Witness.STORE, Backup.READER))
         .flatMap(List::stream)
         .toList();
   }

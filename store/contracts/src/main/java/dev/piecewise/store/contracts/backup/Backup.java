@@ -1,0 +1,132 @@
+package dev.piecewise.store.contracts.backup;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a serving shard is copied. While it has a subscriber, a shard keeps a replicated change log
+ * of {@link ChangeBatch}es. Its rows are read a page at a time, and each page says which batches it
+ * reflects. Nothing here takes a lock or delays a vote.
+ *
+ * <p>Only a confirmed leader that owns the request's slot answers. Any message may be lost, and
+ * resending is harmless.
+ */
+public final class Backup {
+  public static final Interface<Request> SHARD = Interface.of("backed-up shard", Request.class);
+  public static final Interface<Reply> READER = Interface.of("backup reader", Reply.class);
+
+  /** The unit in which leases are counted, by whoever leads the shard. */
+  public static final Duration LEASE_TICK = Duration.ofSeconds(5);
+
+  private Backup() {}
+
+  /** The address of a shard's replica on a node. */
+  public static Ref<Request> at(int node, int shard) {
+    return SHARD.at(node, Integer.toString(shard));
+  }
+
+  /**
+   * A query to the owner of a slot.
+   *
+   * @param subscriber names one backup, and is never used for another
+   * @param number comes back in the reply
+   */
+  public record Request(long subscriber, long number, int slot, Query query, Ref<Reply> reader) {}
+
+  /** What a request asks. */
+  public sealed interface Query {}
+
+  /**
+   * Answered by {@link Subscribed}. A split's child inherits the subscription. It ends if the
+   * subscriber falls too far behind, or if the shard's log may have lost writes.
+   *
+   * @param leaseTicks how long it lasts after the change log was last read to its end
+   */
+  public record Subscribe(int leaseTicks) implements Query {}
+
+  /** Answered by {@link NotSubscribed}. */
+  public record Unsubscribe() implements Query {}
+
+  /** Answered by {@link Changes}. The batches up to {@code after} may then be deleted. */
+  public record ReadChanges(long after) implements Query {}
+
+  /** Answered by {@link Decided}, once the attempts that are undecided now have been decided. */
+  public record AwaitDecisions() implements Query {}
+
+  /**
+   * Asks for about so many rows from a {@linkplain ScanCursors cursor} on; answered by {@link
+   * Page}. It first waits as {@link AwaitDecisions} does.
+   */
+  public record ReadPage(Section section, long cursor, int rows) implements Query {}
+
+  /** The two kinds of rows that a backup has. */
+  public enum Section {
+    KEYS,
+    IDS
+  }
+
+  /**
+   * Answers a {@link Request}.
+   *
+   * @param slots those that the shard owns. It never gives up the first
+   * @param position in the shard's log: what a page reflects, or how far the changes are complete
+   */
+  public record Reply(long number, SlotRange slots, LogDependency position, Answer answer) {}
+
+  /** What a reply says. */
+  public sealed interface Answer {}
+
+  /** Whatever the shard commits from now on is in a batch after this one. */
+  public record Subscribed(long sequence) implements Answer {}
+
+  /** Those of the awaited attempts that committed are in the batches up to this one. */
+  public record Decided(long sequence) implements Answer {}
+
+  /** The subscription has ended, or the shard has no room for it. */
+  public record NotSubscribed() implements Answer {}
+
+  /**
+   * The batches that follow {@code after}, with none left out.
+   *
+   * @param after above the one asked for if this shard's log for the subscriber begins later
+   * @param atEnd whether the shard had committed no others
+   */
+  public record Changes(long after, List<ChangeBatch> batches, boolean atEnd) implements Answer {
+    public Changes {
+      batches = List.copyOf(batches);
+    }
+  }
+
+  /**
+   * The rows from the cursor asked for up to but not including {@code next}, in order.
+   *
+   * @param sequence a row that is not listed was absent after this batch
+   * @param expiredBelowMillis above the deadline of every id that the shard has forgotten
+   */
+  public record Page(long next, long sequence, List<Row> rows, long expiredBelowMillis)
+      implements Answer {
+    public Page {
+      rows = List.copyOf(rows);
+    }
+  }
+
+  /** A key or an id as it was after the batch {@code sequence}; empty if it was absent. */
+  public record Row(long cursor, Bytes name, long sequence, Optional<Content> content) {}
+
+  /** What a backup keeps under a name. */
+  public sealed interface Content {}
+
+  /** That of a key. */
+  public record Value(Bytes bytes) implements Content {}
+
+  /** That of an id. */
+  public record Outcome(RecordedOutcome outcome) implements Content {}
+}

@@ -1,0 +1,142 @@
+package dev.piecewise.store.participant;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.table.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Reads one page of a backup from the table. A scan finds only the outlines of large values, so
+ * those keys are read again with their bodies, and may reflect later batches than the others.
+ */
+final class BackupPageReader {
+  private static final int MOST_ROWS = 1_024;
+  private static final int LARGE_VALUES_AT_ONCE = 8;
+
+  /** A page ends early once its large values add up to this. */
+  private static final int MOST_LARGE_BYTES = 1 << 20;
+
+  private final Backup.ReadPage request;
+  private final long end;
+  private final NavigableMap<Bytes, Backup.Row> rows = new TreeMap<>();
+
+  /** The rows that have yet to be read with their bodies. */
+  private final NavigableSet<Bytes> outlines = new TreeSet<>();
+
+  private int limit;
+  private boolean scanned;
+  private long next;
+  private long sequence;
+  private long largeBytes;
+
+  /** Takes the cursor at which the shard's slots end. */
+  BackupPageReader(Backup.ReadPage request, long end) {
+    this.request = request;
+    this.end = end;
+    limit = Math.clamp(request.rows(), 1, MOST_ROWS);
+  }
+
+  long end() {
+    return end;
+  }
+
+  boolean isDone() {
+    return scanned && outlines.isEmpty();
+  }
+
+  Table.Query nextQuery(long reign) {
+    long id = ReadPurpose.BACKUP.id();
+    if (!scanned) {
+      return new Table.Scan(reign, id, rowAt(request.cursor()), rowAt(end), limit + 1);
+    }
+    var keys = new ArrayList<Bytes>();
+    for (Bytes row : nextOutlines()) {
+      keys.add(row);
+      keys.add(RowKeys.bodyOf(row));
+    }
+    return new Table.Read(reign, id, keys);
+  }
+
+  /** Takes the answer to {@link #nextQuery}, which reflects the batches up to {@code batch}. */
+  void found(List<Disk.Row> answer, long batch) {
+    if (scanned) {
+      takeLargeValues(answer, batch);
+    } else {
+      takeScan(answer, batch);
+    }
+  }
+
+  Backup.Page result(long expiredBelowMillis) {
+    return new Backup.Page(
+        next, sequence, List.copyOf(rows.headMap(rowAt(next)).values()), expiredBelowMillis);
+  }
+
+  /** The row after the page, if there is one, says where the next page begins. */
+  private void takeScan(List<Disk.Row> answer, long batch) {
+    next = answer.size() > limit ? RowKeys.cursorIn(answer.getLast().key()) : end;
+    if (next == request.cursor()) {
+      // A page cannot end among the rows of one cursor.
+      limit *= 2;
+      return;
+    }
+    scanned = true;
+    sequence = batch;
+    for (Disk.Row row : answer) {
+      switch (row.value()) {
+        case ShardRow.Data(VersionedValue cell) when cell.isOutline() -> outlines.add(row.key());
+        case ShardRow.Data(VersionedValue cell) when cell.isPresent() ->
+            put(row.key(), batch, cell.value().map(Backup.Value::new));
+        case ShardRow.OutcomeRecord id ->
+            put(row.key(), batch, Optional.of(new Backup.Outcome(id.outcome())));
+        default -> {}
+      }
+    }
+    outlines.tailSet(rowAt(next)).clear();
+  }
+
+  private void takeLargeValues(List<Disk.Row> answer, long batch) {
+    var values = new HashMap<Bytes, Object>();
+    answer.forEach(row -> values.put(row.key(), row.value()));
+    long lastCursor = 0;
+    for (Bytes row : nextOutlines()) {
+      Optional<Bytes> value = Optional.empty();
+      if (values.get(row) instanceof ShardRow.Data(VersionedValue cell)) {
+        value =
+            cell.isOutline()
+                ? Optional.of(((ShardRow.LargeValue) values.get(RowKeys.bodyOf(row))).value())
+                : cell.value();
+        largeBytes += cell.length();
+      }
+      put(row, batch, value.map(Backup.Value::new));
+      outlines.remove(row);
+      lastCursor = RowKeys.cursorIn(row);
+    }
+    if (largeBytes >= MOST_LARGE_BYTES && !outlines.isEmpty()) {
+      next = lastCursor + 1;
+      outlines.tailSet(rowAt(next)).clear();
+    }
+  }
+
+  private List<Bytes> nextOutlines() {
+    return outlines.stream().limit(LARGE_VALUES_AT_ONCE).toList();
+  }
+
+  private void put(Bytes row, long batch, Optional<Backup.Content> content) {
+    rows.put(row, new Backup.Row(RowKeys.cursorIn(row), RowKeys.keyIn(row), batch, content));
+  }
+
+  private Bytes rowAt(long cursor) {
+    return request.section() == Backup.Section.KEYS
+        ? RowKeys.dataFrom(cursor)
+        : RowKeys.idsFrom(cursor);
+  }
+}

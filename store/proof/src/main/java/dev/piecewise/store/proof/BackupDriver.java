@@ -1,0 +1,174 @@
+package dev.piecewise.store.proof;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.server.backup.BackupProtocol;
+import dev.piecewise.store.server.backup.BackupSink;
+import dev.piecewise.store.server.backup.PageMerger;
+import dev.piecewise.store.server.backup.RowChange;
+import dev.piecewise.store.server.backup.SubscriptionLost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Stands for the backup verb's sockets and files. It runs the real {@link BackupProtocol} and {@link
+ * PageMerger} in memory, one backup after another, and sends each call whenever it likes.
+ */
+final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
+  /** Shows a backup's contents to the {@link BackupModel}. */
+  static final Interface<Finished> RESULTS = Interface.of("backup results", Finished.class);
+
+  record Finished(long subscriber, List<Entry> entries) {}
+
+  record Entry(Bytes name, Backup.Content content) {}
+
+  private record Pages(Backup.Section section, int firstSlot) {}
+
+  private record PlacedPage(Pages of, Backup.Page page) {}
+
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final String RESEND = "resend";
+
+  /** Every range that a shard may ever own. */
+  private final List<ShardMap.Range> ranges;
+
+  private final int leaseTicks;
+  private final List<PlacedPage> pages = new ArrayList<>();
+  private final List<RowChange> changes = new ArrayList<>();
+  private final Set<Long> sent = new TreeSet<>();
+
+  /** Null between backups. */
+  private BackupProtocol protocol;
+
+  private long subscriber;
+  private int backupsLeft;
+
+  BackupDriver(List<ShardMap.Range> ranges, int backups, int leaseTicks) {
+    this.ranges = ranges;
+    this.leaseTicks = leaseTicks;
+    backupsLeft = backups;
+  }
+
+  boolean isIdle() {
+    return protocol == null;
+  }
+
+  @Override
+  public void offer(Actions actions) {
+    if (protocol == null) {
+      if (backupsLeft > 0) {
+        actions.may("begin a backup", this::begin);
+      }
+      return;
+    }
+    for (BackupProtocol.Call call : protocol.callsAfter(0)) {
+      if (!sent.contains(call.number())) {
+        String kind = call.query().getClass().getSimpleName();
+        String section = call.query() instanceof Backup.ReadPage it ? " of " + it.section() : "";
+        actions.will(kind + section + " at slot " + call.slot(), context -> send(call, context));
+      }
+    }
+  }
+
+  private void begin(Context context) {
+    backupsLeft--;
+    subscriber++;
+    protocol = new BackupProtocol(List.of(), leaseTicks, 2);
+    context.setTimer(RESEND, PATIENCE);
+  }
+
+  private void send(BackupProtocol.Call call, Context context) {
+    sent.add(call.number());
+    // A reply comes over the socket of its request, so it never reaches a later backup.
+    long number = (subscriber << Integer.SIZE) + call.number();
+    var request =
+        new Backup.Request(
+            subscriber, number, call.slot(), call.query(), context.self(Backup.READER));
+    for (ShardMap.Range range : ranges) {
+      if (range.slots().contains(call.slot())) {
+        for (int node : range.owner().nodes()) {
+          context.send(Backup.at(node, range.owner().shard()), request);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void remind(Object reminder, Context context) {
+    sent.clear();
+    context.setTimer(RESEND, PATIENCE);
+  }
+
+  @Override
+  public void receive(Object message, Context context) {
+    if (!(message instanceof Backup.Reply(long number, var slots, var position, var answer))
+        || protocol == null
+        || number >> Integer.SIZE != subscriber) {
+      return;
+    }
+    BackupProtocol.Phase phase = protocol.phase();
+    int changesBefore = changes.size();
+    try {
+      protocol.accept(new Backup.Reply((int) number, slots, position, answer), this);
+    } catch (SubscriptionLost _) {
+      context.mark("gave a backup up");
+      end(context);
+      return;
+    }
+    if (changes.size() > changesBefore) {
+      context.mark("took a commit while " + phase);
+    }
+    if (protocol.phase() == BackupProtocol.Phase.DONE) {
+      context.mark("finished a backup");
+      context.send(context.self(RESULTS), new Finished(subscriber, merge()));
+      end(context);
+    }
+  }
+
+  @Override
+  public void page(Backup.Section section, int firstSlot, Backup.Page page) {
+    pages.add(new PlacedPage(new Pages(section, firstSlot), page));
+  }
+
+  @Override
+  public void commit(long sequence, Subtransaction part) {
+    changes.addAll(RowChange.of(sequence, part));
+  }
+
+  private List<Entry> merge() {
+    changes.sort(Comparator.comparingLong(RowChange::cursor).thenComparing(RowChange::sequence));
+    var entries = new ArrayList<Entry>();
+    for (Pages range : pages.stream().map(PlacedPage::of).distinct().toList()) {
+      var merger =
+          new PageMerger(
+              changes.stream()
+                  .filter(it -> it.section() == range.section())
+                  .filter(it -> it.cursor() >= ScanCursors.startOf(range.firstSlot()))
+                  .iterator(),
+              (name, content) -> entries.add(new Entry(name, content)));
+      pages.stream().filter(it -> it.of().equals(range)).forEach(it -> merger.merge(it.page()));
+    }
+    return List.copyOf(entries);
+  }
+
+  /** It never unsubscribes, and so is like a backup that was killed. */
+  private void end(Context context) {
+    protocol = null;
+    pages.clear();
+    changes.clear();
+    sent.clear();
+    context.cancel(RESEND);
+  }
+}
