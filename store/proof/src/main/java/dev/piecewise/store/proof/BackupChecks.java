@@ -124,7 +124,7 @@ public final class BackupChecks implements Suite {
   }
 
   private static Piece shard(ShardMap map, ShardMap.Owner owner) {
-    return ParticipantPieces.real(map, owner, ParticipantPieces.withUpkeep(ParticipantPieces.ROOMY))
+    return ParticipantPieces.reconciled(map, owner, ParticipantPieces.withUpkeep(ParticipantPieces.ROOMY))
         .and(
             RealTablePieces.stacked(
                 RealTablePieces.replicas(owner.name(), owner.nodes(), RealTablePieces.tiny(16)),

@@ -1,5 +1,6 @@
 package dev.piecewise.store.proof;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.shard.Reconciliation;
@@ -38,7 +39,7 @@ final class UnmonitoredShards {
     return participants
         .and(ParticipantPieces.fetchers(nodes, RecoveryPointFetcher.NAME))
         .and(RealTablePieces.stacked(tables, RaftPieces.owned(logs)))
-        .hide(Table.REPLICA, Table.CLIENT, Reconciliation.SHARD);
+        .hide(Table.REPLICA, Table.CLIENT, Reconciliation.SHARD, Backup.SHARD);
   }
 
   /** The participants of any shard. None is started. */

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -104,14 +105,14 @@ public final class ParticipantPieces {
   /** The same for a shard that need not be in the founding map. */
   public static Piece real(
       ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
-    return reconciled(founding, shard, participantSettings).hide(Reconciliation.SHARD);
+    return reconciled(founding, shard, participantSettings).hide(Reconciliation.SHARD, Backup.SHARD);
   }
 
   /**
-   * The same, with the interface that only an operator's reconciliation uses. A node's shards share
+   * The same, with the interfaces that only reconciliations and backups use. A node's shards share
    * a fetcher. Here each has its own, so that it is a piece by itself.
    */
-  static Piece reconciled(
+  public static Piece reconciled(
       ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
     return started(founding, shard, participantSettings).and(fetchers(shard.nodes(), shard.name()));
   }
@@ -190,7 +191,7 @@ public final class ParticipantPieces {
       TableContents rows,
       boolean instantFetchers) {
     return started(map, shard, participantSettings)
-        .hide(Reconciliation.SHARD)
+        .hide(Reconciliation.SHARD, Backup.SHARD)
         .and(
             instantFetchers
                 ? instantFetchers(shard.nodes(), shard.name())
