@@ -6,6 +6,7 @@ import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a shard's leader finds out that a {@link LogDependency} is under the recovery point which the
@@ -34,8 +35,13 @@ public final class RecoveryPointCheck {
   /** Tells a request from all others of its asker. */
   public record RequestId(long incarnation, long reign, long number) {}
 
-  /** Asks for the origins of these shards. Answered by {@link Verified}, if they all answer. */
-  public record Request(RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker)
+  /**
+   * Asks for the origins of these shards. Answered by {@link Verified}, if they all answer.
+   *
+   * @param slots the asker's. The origin of a shard that has them unchecked is left out
+   */
+  public record Request(
+      RequestId name, List<ShardMap.Owner> shards, Ref<Message> asker, Optional<SlotRange> slots)
       implements ToFetcher {
     public Request {
       shards = List.copyOf(shards);
@@ -53,8 +59,23 @@ public final class RecoveryPointCheck {
   public record Question(long incarnation, long number, Ref<ToFetcher> fetcher)
       implements Message {}
 
-  /** From a leader that still led after it was asked. */
-  public record Answer(long incarnation, long number, LogDependency origin) implements ToFetcher {}
+  /**
+   * From a leader that still led after it was asked.
+   *
+   * @param unchecked the shards of these slots must not depend on this origin yet, or they would
+   *     forget what they depend on under earlier ones
+   */
+  public record Answer(
+      long incarnation, long number, LogDependency origin, List<SlotRange> unchecked)
+      implements ToFetcher {
+    public Answer {
+      unchecked = List.copyOf(unchecked);
+    }
+
+    public Answer(long incarnation, long number, LogDependency origin) {
+      this(incarnation, number, origin, List.of());
+    }
+  }
 
   /**
    * From the host: these logs are about to go on from disks alone, so earlier answers about them no
@@ -63,6 +84,16 @@ public final class RecoveryPointCheck {
   public record Invalidate(List<LogExtent> ends, int node, long round) implements Message {
     public Invalidate {
       ends = List.copyOf(ends);
+    }
+  }
+
+  /**
+   * From the host: under this origin, the log has been compared with all shards but those of these
+   * slots.
+   */
+  public record Compared(LogDependency origin, List<SlotRange> unchecked) implements Message {
+    public Compared {
+      unchecked = List.copyOf(unchecked);
     }
   }
 }

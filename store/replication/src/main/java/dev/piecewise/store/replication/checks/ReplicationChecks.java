@@ -17,6 +17,7 @@ public final class ReplicationChecks implements Suite {
             RaftRandomChecks.all(),
             RaftExhaustiveChecks.all(),
             DamageChecks.all(),
+            DemotionChecks.all(),
             RetirementChecks.all(),
             DuplicateIdChecks.all(),
             ForcedRestartChecks.all())
