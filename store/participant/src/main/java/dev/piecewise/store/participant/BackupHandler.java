@@ -135,8 +135,7 @@ final class BackupHandler {
   }
 
   private static boolean replaces(Backup.Request later, Backup.Request earlier) {
-    return later.subscriber() == earlier.subscriber()
-        && later.number() == earlier.number();
+    return later.subscriber() == earlier.subscriber() && later.number() == earlier.number();
   }
 
   private boolean hasPassedBarrier(Waiting it) {

@@ -1,8 +1,8 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
+import dev.piecewise.store.contracts.backup.ChangeBatch;
 import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
@@ -130,7 +130,10 @@ final class Keyspace {
   private static ChangeBatch.Commit describe(
       Subtransaction own, Optional<PendingRequest> acrossShards) {
     return acrossShards
-        .map(it -> new ChangeBatch.Commit(own, Optional.of(it.attemptId), it.slots.size(), own.equals(it.subtransaction)))
+        .map(
+            it ->
+                new ChangeBatch.Commit(
+                    own, Optional.of(it.attemptId), it.slots.size(), own.equals(it.subtransaction)))
         .orElseGet(() -> new ChangeBatch.Commit(own, Optional.empty(), 1, true));
   }
 

@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -9,6 +8,7 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.UnexpectedInput;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;

@@ -50,7 +50,8 @@ public final class RowKeys {
       List.of(WATERMARKS, GENERATION, KEY_COUNT, OWNERSHIP, FINAL_CHUNK, INHERITANCE, LATEST_MOVE);
 
   /** What it reads after those, under {@link ParticipantSettings.Upkeep}. */
-  static final List<Bytes> UPKEEP = List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS, CHANGE_LOG_HEAD);
+  static final List<Bytes> UPKEEP =
+      List.of(AGING, FORGETTING, THINNED, LAST_LOSS, COPY_PROGRESS, CHANGE_LOG_HEAD);
 
   /** The range of rows that may expire with age: deletions, then ids. */
   static final Bytes EXPIRING_FROM = Bytes.of("e");

@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -138,7 +138,8 @@ final class ShardLeader {
             participantSettings);
     keyScans =
         new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
-    backupHandler = new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
+    backupHandler =
+        new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
     splitSender =
         new SplitSender(
             shard,

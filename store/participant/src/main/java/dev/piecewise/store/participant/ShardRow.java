@@ -1,9 +1,9 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.backup.ChangeBatch;
-import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.backup.ChangeBatch;
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
@@ -305,7 +305,11 @@ public sealed interface ShardRow extends Table.Sized {
    * @param loggedBytes the weight of all batches so far
    */
   record ChangeLogHead(
-      LogDependency origin, long sequence, long trimmed, long loggedBytes, List<Subscription> subscriptions)
+      LogDependency origin,
+      long sequence,
+      long trimmed,
+      long loggedBytes,
+      List<Subscription> subscriptions)
       implements ShardRow {
     public ChangeLogHead {
       subscriptions = List.copyOf(subscriptions);

@@ -108,7 +108,9 @@ public final class BackupChecks implements Suite {
     Piece store =
         Piece.model("backup driver")
             .bind(
-                _ -> new BackupDriver(allRanges, 3, leaseTicks), Backup.READER, BackupDriver.RESULTS)
+                _ -> new BackupDriver(allRanges, 3, leaseTicks),
+                Backup.READER,
+                BackupDriver.RESULTS)
             .start(Backup.READER.at(FRONT))
             .and(CoordinatorPieces.real(coordinator, map, CoordinatorPieces.PATIENT));
     for (ShardMap.Range range : ranges) {
@@ -124,7 +126,8 @@ public final class BackupChecks implements Suite {
   }
 
   private static Piece shard(ShardMap map, ShardMap.Owner owner) {
-    return ParticipantPieces.reconciled(map, owner, ParticipantPieces.withUpkeep(ParticipantPieces.ROOMY))
+    return ParticipantPieces.reconciled(
+            map, owner, ParticipantPieces.withUpkeep(ParticipantPieces.ROOMY))
         .and(
             RealTablePieces.stacked(
                 RealTablePieces.replicas(owner.name(), owner.nodes(), RealTablePieces.tiny(16)),

@@ -23,8 +23,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Stands for the backup verb's sockets and files. It runs the real {@link BackupProtocol} and {@link
- * PageMerger} in memory, one backup after another, and sends each call whenever it likes.
+ * Stands for the backup verb's sockets and files. It runs the real {@link BackupProtocol} and
+ * {@link PageMerger} in memory, one backup after another, and sends each call whenever it likes.
  */
 final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   /** Shows a backup's contents to the {@link BackupModel}. */

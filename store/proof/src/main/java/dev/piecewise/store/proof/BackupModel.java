@@ -12,7 +12,6 @@ import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +58,8 @@ final class BackupModel implements Monitor {
   private void answer(Bytes id, int outcome) {
     answered.put(id, outcome);
     Require.that(
-        backedUp.getOrDefault(id, outcome) == outcome, "a backup has the outcomes that clients get");
+        backedUp.getOrDefault(id, outcome) == outcome,
+        "a backup has the outcomes that clients get");
   }
 
   private void judge(BackupDriver.Finished finished) {
@@ -100,7 +100,8 @@ final class BackupModel implements Monitor {
       case OpEvaluator.FailedAt failed -> next.outcomes().put(id, failed.index());
       case OpEvaluator.AllHeld held -> {
         next.outcomes().put(id, RecordedOutcome.COMMITTED);
-        held.writes().forEach((key, it) -> next.keys().compute(key, (_, _) -> it.value().orElse(null)));
+        held.writes()
+            .forEach((key, it) -> next.keys().compute(key, (_, _) -> it.value().orElse(null)));
       }
     }
     return next;

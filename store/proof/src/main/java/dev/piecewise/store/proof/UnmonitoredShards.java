@@ -1,7 +1,7 @@
 package dev.piecewise.store.proof;
 
-import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;

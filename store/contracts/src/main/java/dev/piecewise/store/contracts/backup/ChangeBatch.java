@@ -29,5 +29,6 @@ public record ChangeBatch(
    * @param parts how many it has
    * @param whole false if a split has cut this part, so that another shard commits the rest of it
    */
-  public record Commit(Subtransaction part, Optional<AttemptId> attempt, int parts, boolean whole) {}
+  public record Commit(
+      Subtransaction part, Optional<AttemptId> attempt, int parts, boolean whole) {}
 }

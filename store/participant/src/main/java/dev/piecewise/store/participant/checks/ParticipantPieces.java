@@ -1,8 +1,8 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -105,7 +105,8 @@ public final class ParticipantPieces {
   /** The same for a shard that need not be in the founding map. */
   public static Piece real(
       ShardMap founding, ShardMap.Owner shard, ParticipantSettings participantSettings) {
-    return reconciled(founding, shard, participantSettings).hide(Reconciliation.SHARD, Backup.SHARD);
+    return reconciled(founding, shard, participantSettings)
+        .hide(Reconciliation.SHARD, Backup.SHARD);
   }
 
   /**

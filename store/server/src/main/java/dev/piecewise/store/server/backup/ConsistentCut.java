@@ -140,7 +140,8 @@ final class ConsistentCut {
   private void take(ChangeBatch batch, ChangeBatch.Commit commit, BackupSink sink) {
     sink.commit(batch.sequence(), commit.part());
     if (commit.whole() && commit.attempt().isPresent()) {
-      missingParts.computeIfPresent(commit.attempt().get(), (_, left) -> left > 1 ? left - 1 : null);
+      missingParts.computeIfPresent(
+          commit.attempt().get(), (_, left) -> left > 1 ? left - 1 : null);
     }
   }
 

@@ -42,7 +42,8 @@ public final class PageMerger {
             group.getOrDefault(
                 name, new Backup.Row(cursor, name, page.sequence(), Optional.empty()));
         if (next.sequence() > row.sequence()) {
-          group.put(name, new Backup.Row(cursor, name, row.sequence(), next.applyTo(row.content())));
+          group.put(
+              name, new Backup.Row(cursor, name, row.sequence(), next.applyTo(row.content())));
         }
       }
       group.forEach((name, row) -> row.content().ifPresent(it -> output.accept(name, it)));

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -10,6 +9,7 @@ import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.StorageKind;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.TypeTable;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
