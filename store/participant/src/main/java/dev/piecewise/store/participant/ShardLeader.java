@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -44,6 +45,7 @@ final class ShardLeader {
   private final PartialVoteCollector partialVoteCollector;
   private final PrepareHandler prepareHandler;
   private final KeyScans keyScans;
+  private final BackupHandler backupHandler;
   private final SplitSender splitSender;
   private final SplitReceiver splitReceiver;
   private final MoveHandler moveHandler;
@@ -136,6 +138,8 @@ final class ShardLeader {
             participantSettings);
     keyScans =
         new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
+    backupHandler =
+        new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
     splitSender =
         new SplitSender(
             shard,
@@ -244,6 +248,10 @@ final class ShardLeader {
 
   Optional<SlotRange> servedSlots() {
     return isServing() ? Optional.of(slotOwnership.slots()) : Optional.empty();
+  }
+
+  boolean logsChanges() {
+    return writePipeline.changeLog().isOn();
   }
 
   boolean isAtRest() {
@@ -413,6 +421,13 @@ final class ShardLeader {
     moveOn(context);
   }
 
+  void take(Backup.Request request, Context context) {
+    if (shardAdmission.hasRoomToResolve()) {
+      backupHandler.take(request);
+    }
+    moveOn(context);
+  }
+
   void take(ClockPoll.Reading reading, Context context) {
     clocks.heard(reading);
     aging.ifPresent(it -> it.sweepIfDue(context));
@@ -453,6 +468,7 @@ final class ShardLeader {
           partialVoteCollector.scanned(rows, voteGarbageCollector.forgottenBelow(), context);
       case COPY -> splitSender.scanned(rows, context);
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
+      case BACKUP -> backupHandler.found(rows, context);
       case ADOPTION -> {
         if (splitChildRecovery.found(rows, context)) {
           recovery.beginAgain(context);
@@ -471,6 +487,7 @@ final class ShardLeader {
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitSender.askForPage(context);
       case RESEND_PARCEL -> splitSender.overdue(context);
+      case CHANGE_LOG_LEASE -> writePipeline.changeLog().tick(context);
     }
     moveOn(context);
   }
@@ -586,6 +603,7 @@ final class ShardLeader {
 
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     aging.ifPresent(RetentionSweeper::dropProgress);
+    writePipeline.changeLog().forgetRecovered();
     for (Disk.Row row : rows) {
       switch (row.value()) {
         case ShardRow.Watermarks watermarks -> {
@@ -605,6 +623,7 @@ final class ShardLeader {
             splitSender.recover(finalSplitChunk, context);
         case ShardRow.LastReceivedChunk lastReceivedChunk ->
             splitReceiver.recover(lastReceivedChunk);
+        case ShardRow.ChangeLogHead head -> writePipeline.changeLog().recover(head);
         case ShardRow.LatestMove move -> moveHandler.recover(move);
         default -> throw new BrokenPromise("the summary has only rows of its own kinds");
       }
@@ -660,6 +679,7 @@ final class ShardLeader {
         Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
+      backupHandler.advance(context);
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
       uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
