@@ -52,9 +52,9 @@ public final class Check implements Cloneable {
   private OptionalInt patience = OptionalInt.empty();
   private List<Condition> readiness = List.of();
   private List<Condition> finishesDespite = List.of();
-private boolean drawsSettings;
-private boolean appliesStepRules = true;
-private boolean lengthy;
+  private boolean drawsSettings;
+  private boolean appliesStepRules = true;
+  private boolean lengthy;
   private Occasion occasion = Occasion.ALWAYS;
   private HandlerListener handlerListener = HandlerListener.NOBODY;
 
@@ -129,36 +129,39 @@ private boolean lengthy;
   }
 
   /**
- * This comes to hold from whatever state, though one fault never ends. A deep search tests it, and
- * needs a {@link #patience}. The predicate must excuse the states from which the outage leaves too few
- * healthy nodes.
- */
-public Check finishesDespite(Outage outage, String name, Predicate<View> done) {
-  return change(check -> check.finishesDespite = ImmutableLists.plus(finishesDespite, new Condition(name, done, outage)));
-}
+   * This comes to hold from whatever state, though one fault never ends. A deep search tests it,
+   * and needs a {@link #patience}. The predicate must excuse the states from which the outage
+   * leaves too few healthy nodes.
+   */
+  public Check finishesDespite(Outage outage, String name, Predicate<View> done) {
+    return change(
+        check ->
+            check.finishesDespite =
+                ImmutableLists.plus(finishesDespite, new Condition(name, done, outage)));
+  }
 
-/**
- * Some runs of a deep search begin at the initial state by drawing their settings: see {@link
- * Piece#drawnAs}. In half of those, such machines are also short of pooled memory.
- *
- * <p>It is off since a check's goals and promises may rest on its settings. Turn it on where they do
- * not. See journal/step-rules.md for what it reaches.
- */
-public Check drawingSettings() {
-  return change(check -> check.drawsSettings = true);
-}
+  /**
+   * Some runs of a deep search begin at the initial state by drawing their settings: see {@link
+   * Piece#drawnAs}. In half of those, such machines are also short of pooled memory.
+   *
+   * <p>It is off since a check's goals and promises may rest on its settings. Turn it on where they
+   * do not. See journal/step-rules.md for what it reaches.
+   */
+  public Check drawingSettings() {
+    return change(check -> check.drawsSettings = true);
+  }
 
-/** The same check, in which a run goes on past a wrong step, to the harm that it does. */
-public Check withoutStepRules() {
-  return change(check -> check.appliesStepRules = false);
-}
+  /** The same check, in which a run goes on past a wrong step, to the harm that it does. */
+  public Check withoutStepRules() {
+    return change(check -> check.appliesStepRules = false);
+  }
 
-/** The same check, in which no step rule ends a trace before its own violation. */
-public Check forTraceOf(String headline) {
-  return Violation.isOfRule(headline) ? this : withoutStepRules();
-}
+  /** The same check, in which no step rule ends a trace before its own violation. */
+  public Check forTraceOf(String headline) {
+    return Violation.isOfRule(headline) ? this : withoutStepRules();
+  }
 
-/**
+  /**
    * Makes {@link #finishes} a promise with a deadline: once faults stop and timers keep time, the
    * work is done within so many steps. Without it, work that goes round and round with a rising
    * counter cannot be told from a long wait. Give it many times the steps that good code needs.
@@ -268,8 +271,8 @@ public Check forTraceOf(String headline) {
     Check other = named(otherName).of(piece).faults(faults);
     other.environment = neighbours.orElse(null);
     other.clockReadings = clockReadings;
-other.drawsSettings = drawsSettings;
-other.appliesStepRules = false;
+    other.drawsSettings = drawsSettings;
+    other.appliesStepRules = false;
     other.clockReadingsByNode = clockReadingsByNode;
     return other;
   }
@@ -364,23 +367,23 @@ other.appliesStepRules = false;
   }
 
   public List<Condition> finishesDespite() {
-  return finishesDespite;
-}
+    return finishesDespite;
+  }
 
-/** Every promise of progress, with or without an outage. */
-public List<Condition> allFinishes() {
-  return ImmutableLists.concat(finishes, finishesDespite);
-}
+  /** Every promise of progress, with or without an outage. */
+  public List<Condition> allFinishes() {
+    return ImmutableLists.concat(finishes, finishesDespite);
+  }
 
-public boolean drawsSettings() {
-  return drawsSettings;
-}
+  public boolean drawsSettings() {
+    return drawsSettings;
+  }
 
-public boolean appliesStepRules() {
-  return appliesStepRules;
-}
+  public boolean appliesStepRules() {
+    return appliesStepRules;
+  }
 
-public OptionalInt patience() {
+  public OptionalInt patience() {
     return patience;
   }
 
@@ -427,12 +430,12 @@ public OptionalInt patience() {
       text.add("with no timer's help");
     }
     if (!finishesDespite.isEmpty()) {
-  text.add("also under " + finishesDespite.size() + " lasting faults");
-}
-if (drawsSettings) {
-  text.add("some with drawn settings");
-}
-if (clockReadings.size() > 1) {
+      text.add("also under " + finishesDespite.size() + " lasting faults");
+    }
+    if (drawsSettings) {
+      text.add("some with drawn settings");
+    }
+    if (clockReadings.size() > 1) {
       text.add("clocks read " + clockReadings);
     }
     clockReadingsByNode.forEach(

@@ -1,10 +1,9 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.checker.rules.Draw;
-import dev.piecewise.checker.rules.StepRules;
-import java.util.function.UnaryOperator;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.module.PrimitivePiece;
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A module: machines bound to interfaces, with what is private to them and the monitors that watch
@@ -63,23 +63,24 @@ public final class Piece {
   }
 
   /** Holds each step of the machines that were bound last to some rules, in every check. */
-public Piece obeying(Supplier<? extends StepRules> rules) {
-  return withLastBinding(binding -> binding.obeying(rules));
-}
-
-/** Says how to build the machines that were bound last in a run that draws its settings. */
-public Piece drawnAs(Function<Draw, Blueprint> blueprint) {
-  return withLastBinding(binding -> binding.drawnAs(blueprint));
-}
-
-private Piece withLastBinding(UnaryOperator<PrimitivePiece.Binding> change) {
-  if (part().bindings().isEmpty() || !part().bindings().getLast().shared().isEmpty()) {
-    throw new CompositionError("Rules and drawn settings belong to one machine. Bind one in %s first.", name());
+  public Piece obeying(Supplier<? extends StepRules> rules) {
+    return withLastBinding(binding -> binding.obeying(rules));
   }
-  return with(part().withLastBinding(change));
-}
 
-/** Adds one model that answers at all of these addresses. */
+  /** Says how to build the machines that were bound last in a run that draws its settings. */
+  public Piece drawnAs(Function<Draw, Blueprint> blueprint) {
+    return withLastBinding(binding -> binding.drawnAs(blueprint));
+  }
+
+  private Piece withLastBinding(UnaryOperator<PrimitivePiece.Binding> change) {
+    if (part().bindings().isEmpty() || !part().bindings().getLast().shared().isEmpty()) {
+      throw new CompositionError(
+          "Rules and drawn settings belong to one machine. Bind one in %s first.", name());
+    }
+    return with(part().withLastBinding(change));
+  }
+
+  /** Adds one model that answers at all of these addresses. */
   public Piece share(Supplier<? extends SharedModel<?>> factory, List<? extends Ref<?>> addresses) {
     if (!part().model()) {
       throw new CompositionError(

@@ -16,8 +16,8 @@ public record Violation(Kind kind, String promise, String blames, String detail)
     ASSERTION,
     MONITOR,
     INVARIANT,
-/** A machine broke one of its step rules. */
-RULE,
+    /** A machine broke one of its step rules. */
+    RULE,
     REFINEMENT,
     PROGRESS,
     NONDETERMINISM,
@@ -42,11 +42,11 @@ RULE,
   }
 
   /** Whether a headline is that of a step rule that was broken, or itself failed. */
-public static boolean isOfRule(String headline) {
-  return headline.startsWith("rule: ") || headline.contains(": a step rule ");
-}
+  public static boolean isOfRule(String headline) {
+    return headline.startsWith("rule: ") || headline.contains(": a step rule ");
+  }
 
-/** Whether it is that some code ran out of memory. */
+  /** Whether it is that some code ran out of memory. */
   public boolean fillsTheHeap() {
     return promise.endsWith(" throws " + OutOfMemoryError.class.getSimpleName());
   }

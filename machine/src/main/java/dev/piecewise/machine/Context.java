@@ -112,14 +112,16 @@ public interface Context {
   default void nowHolds(String pool, long bytes) {}
 
   /**
-   * Whether a write to this node's disk has been waiting for seconds. The checker says so only in a check that demands progress despite that.
+   * Whether a write to this node's disk has been waiting for seconds. The checker says so only in a
+   * check that demands progress despite that.
    */
   default boolean isDiskHung() {
     return false;
   }
 
   /**
-   * A pool's size, divided by the number of the node's machines that now draw on it. The checker sets a limit only in runs that draw their settings.
+   * A pool's size, divided by the number of the node's machines that now draw on it. The checker
+   * sets a limit only in runs that draw their settings.
    */
   default long evenShareOf(String pool) {
     return Long.MAX_VALUE;

@@ -54,7 +54,8 @@ public final class Drift {
     Optional<DriftFinding> neighbours = Optional.empty();
     if (result.trace().isEmpty()
         || check.library().isPresent()
-        || !DIAGNOSED.contains(violation.kind()) || check.finishesDespite().stream().anyMatch(it -> it.name().equals(violation.promise()))) {
+        || !DIAGNOSED.contains(violation.kind())
+        || check.finishesDespite().stream().anyMatch(it -> it.name().equals(violation.promise()))) {
       return new DriftDiagnosis(violation.blames(), ownModel, neighbours);
     }
     try (var diagnosisBudget = new DiagnosisBudget(options)) {

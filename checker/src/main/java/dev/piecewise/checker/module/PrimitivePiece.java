@@ -3,7 +3,6 @@ package dev.piecewise.checker.module;
 import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.machine.Blueprint;
-import java.util.Optional;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -11,6 +10,7 @@ import dev.piecewise.machine.Ref;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,19 +39,24 @@ public record PrimitivePiece(
   public record Binding(
       List<Interface<?>> faces,
       Function<Ref<?>, ? extends Machine<?>> factory,
-      List<Ref<?>> shared, List<Supplier<? extends StepRules>> rules, Optional<Function<Draw, Blueprint>> drawn) {
-  public Binding(List<Interface<?>> faces, Function<Ref<?>, ? extends Machine<?>> factory, List<Ref<?>> shared) {
-    this(faces, factory, shared, List.of(), Optional.empty());
-  }
+      List<Ref<?>> shared,
+      List<Supplier<? extends StepRules>> rules,
+      Optional<Function<Draw, Blueprint>> drawn) {
+    public Binding(
+        List<Interface<?>> faces,
+        Function<Ref<?>, ? extends Machine<?>> factory,
+        List<Ref<?>> shared) {
+      this(faces, factory, shared, List.of(), Optional.empty());
+    }
 
-  public Binding obeying(Supplier<? extends StepRules> more) {
-    return new Binding(faces, factory, shared, ImmutableLists.plus(rules, more), drawn);
-  }
+    public Binding obeying(Supplier<? extends StepRules> more) {
+      return new Binding(faces, factory, shared, ImmutableLists.plus(rules, more), drawn);
+    }
 
-  public Binding drawnAs(Function<Draw, Blueprint> other) {
-    return new Binding(faces, factory, shared, rules, Optional.of(other));
+    public Binding drawnAs(Function<Draw, Blueprint> other) {
+      return new Binding(faces, factory, shared, rules, Optional.of(other));
+    }
   }
-}
 
   /** The factory of a shared model, which is the same at all of its addresses. */
   public record Sharing(Supplier<? extends Machine<?>> maker)
@@ -74,11 +79,13 @@ public record PrimitivePiece(
   }
 
   public PrimitivePiece withLastBinding(UnaryOperator<Binding> change) {
-  List<Binding> changed = ImmutableLists.plus(bindings.subList(0, bindings.size() - 1), change.apply(bindings.getLast()));
-  return new PrimitivePiece(name, model, changed, roots, links);
-}
+    List<Binding> changed =
+        ImmutableLists.plus(
+            bindings.subList(0, bindings.size() - 1), change.apply(bindings.getLast()));
+    return new PrimitivePiece(name, model, changed, roots, links);
+  }
 
-public PrimitivePiece with(Root root) {
+  public PrimitivePiece with(Root root) {
     return new PrimitivePiece(name, model, bindings, ImmutableLists.plus(roots, root), links);
   }
 
@@ -128,7 +135,9 @@ public PrimitivePiece with(Root root) {
                     new Binding(
                         each.faces.stream().map(face).toList(),
                         each.factory,
-                        each.shared.stream().map(address).toList(), each.rules, each.drawn))
+                        each.shared.stream().map(address).toList(),
+                        each.rules,
+                        each.drawn))
             .toList(),
         roots.stream()
             .map(each -> new Root(address.apply(each.address), each.disk, each.boots))

@@ -34,8 +34,8 @@ public final class Checker {
   private static final int MORE_ROUNDS_FOR_GOALS = 8;
   private static final int FEW_CAMPAIGNS = 4;
   private static final double DRAWN_WHEN_TIMED = 1 / 3.0;
-private static final int DECLARED_FOR_EACH_DRAWN = 8;
-private static final int SCOUTS = 128;
+  private static final int DECLARED_FOR_EACH_DRAWN = 8;
+  private static final int SCOUTS = 128;
   private static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
 
@@ -257,7 +257,7 @@ private static final int SCOUTS = 128;
       if (timed) {
         long each = (long) FIRST_ROUND_RUNS << (round % ROUNDS_BEFORE_REPEATING);
         search.drawnShare = check.drawsSettings() ? DRAWN_WHEN_TIMED : 0;
-search.run(each * options.threads(), each);
+        search.run(each * options.threads(), each);
       } else {
         search.run();
         // A rare goal must not hang on the luck of one seed, so the search goes on for a while.
@@ -266,11 +266,11 @@ search.run(each * options.threads(), each);
             more++) {
           search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
         }
-if (check.drawsSettings()) {
-  long drawn = Math.ceilDiv(deep.runs(), DECLARED_FOR_EACH_DRAWN);
-  search.drawnShare = 1;
-  search.run(drawn, Math.ceilDiv(drawn, FEW_CAMPAIGNS));
-}
+        if (check.drawsSettings()) {
+          long drawn = Math.ceilDiv(deep.runs(), DECLARED_FOR_EACH_DRAWN);
+          search.drawnShare = 1;
+          search.run(drawn, Math.ceilDiv(drawn, FEW_CAMPAIGNS));
+        }
       }
       runs += checkSession.schedules.sum() - before;
     }

@@ -1,9 +1,9 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.HandlerEffects;
 import dev.piecewise.checker.step.Step;
@@ -37,7 +37,7 @@ final class FaultFreeRun {
   private static final double LATENESS = 0.1;
 
   private final World world;
-private final Outage outage;
+  private final Outage outage;
   private final SplittableRandom random;
   private final boolean punctual;
   private final List<EnabledStep> ready = new ArrayList<>();
@@ -46,12 +46,12 @@ private final Outage outage;
   private int stepsSinceTimer;
 
   FaultFreeRun(World world, SplittableRandom random) {
-this(world, Outage.NONE, random);
-}
+    this(world, Outage.NONE, random);
+  }
 
-/** One in which there is no fault but this, which lasts. */
-FaultFreeRun(World world, Outage outage, SplittableRandom random) {
-this.outage = outage;
+  /** One in which there is no fault but this, which lasts. */
+  FaultFreeRun(World world, Outage outage, SplittableRandom random) {
+    this.outage = outage;
     this.world = world;
     this.random = random;
     punctual = world.wiring().check.patience().isPresent();
@@ -67,7 +67,7 @@ this.outage = outage;
         return unfinished;
       }
       boolean diskHung = outage.hungDisks().contains(next.target.address().node());
-world.take(next.stepInput, Choices.calm(random, diskHung), Step.WHOLE);
+      world.take(next.stepInput, Choices.calm(random, diskHung), Step.WHOLE);
       if (punctual) {
         world.lastReaction().timers.forEach(timer -> deadlines.put(timer, now + delayOf(timer)));
       }
@@ -77,9 +77,9 @@ world.take(next.stepInput, Choices.calm(random, diskHung), Step.WHOLE);
   private EnabledStep next() {
     world.ready(ready);
     ready.removeIf(each -> each.stepInput.calm() == StepInput.Calm.NEVER);
-if (!outage.equals(Outage.NONE)) {
-applyOutage();
-}
+    if (!outage.equals(Outage.NONE)) {
+      applyOutage();
+    }
     if (world.wiring().check.isPrompt()) {
       ready.removeIf(each -> each.stepInput.cost() == Bounds.Limit.TIMERS);
     }
@@ -100,27 +100,29 @@ applyOutage();
   }
 
   /** What cannot arrive is lost if it may be, or each step would have ever more to look through. */
-private void applyOutage() {
-  if (world.wiring().check.faults().network() == Faults.Network.LOSSY) {
-    for (EnabledStep each : ready) {
-      if (each.isRemoteMessage() && isPrevented(each)) {
-        world.take(new Step(new StepInput.Lose(each.envelope())));
+  private void applyOutage() {
+    if (world.wiring().check.faults().network() == Faults.Network.LOSSY) {
+      for (EnabledStep each : ready) {
+        if (each.isRemoteMessage() && isPrevented(each)) {
+          world.take(new Step(new StepInput.Lose(each.envelope())));
+        }
       }
     }
+    ready.removeIf(this::isPrevented);
   }
-  ready.removeIf(this::isPrevented);
-}
 
-private boolean isPrevented(EnabledStep step) {
-  int node = step.target.address().node();
-  // A shared model acts for all its nodes, so its own address says nothing.
-  boolean ofNode = !(step.stepInput instanceof StepInput.Act && step.target.isShared());
-  return (ofNode && outage.stoppedNodes().contains(node))
-      || (step.stepInput instanceof StepInput.Synced && outage.hungDisks().contains(node))
-      || (step.isRemoteMessage() && (outage.stoppedNodes().contains(step.fromNode) || outage.cutLinks().contains(new Outage.Link(step.fromNode, node))));
-}
+  private boolean isPrevented(EnabledStep step) {
+    int node = step.target.address().node();
+    // A shared model acts for all its nodes, so its own address says nothing.
+    boolean ofNode = !(step.stepInput instanceof StepInput.Act && step.target.isShared());
+    return (ofNode && outage.stoppedNodes().contains(node))
+        || (step.stepInput instanceof StepInput.Synced && outage.hungDisks().contains(node))
+        || (step.isRemoteMessage()
+            && (outage.stoppedNodes().contains(step.fromNode)
+                || outage.cutLinks().contains(new Outage.Link(step.fromNode, node))));
+  }
 
-private boolean isHasty() {
+  private boolean isHasty() {
     return (!punctual || ++stepsSinceTimer > STEPS_BEFORE_HASTE) && random.nextDouble() < HASTE;
   }
 

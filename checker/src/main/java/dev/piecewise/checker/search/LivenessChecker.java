@@ -1,7 +1,7 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Step;
@@ -25,19 +25,24 @@ final class LivenessChecker {
 
   /** Lets a world run on without faults, and throws if its work does not finish. */
   static void requireToFinish(CheckSession checkSession, World world, SplittableRandom random) {
-requireToFinish(checkSession, world, checkSession.check.finishes(), Outage.NONE, random);
-}
+    requireToFinish(checkSession, world, checkSession.check.finishes(), Outage.NONE, random);
+  }
 
-/** The same for the work that is promised despite an outage. */
-static void requireToFinish(CheckSession checkSession, World world, Condition done, SplittableRandom random) {
-requireToFinish(checkSession, world, List.of(done), done.outage(), random);
-}
+  /** The same for the work that is promised despite an outage. */
+  static void requireToFinish(
+      CheckSession checkSession, World world, Condition done, SplittableRandom random) {
+    requireToFinish(checkSession, world, List.of(done), done.outage(), random);
+  }
 
-private static void requireToFinish(CheckSession checkSession, World world, List<Condition> promised, Outage outage, SplittableRandom random) {
+  private static void requireToFinish(
+      CheckSession checkSession,
+      World world,
+      List<Condition> promised,
+      Outage outage,
+      SplittableRandom random) {
     int steps = checkSession.check.patience().orElse(FaultFreeRun.MOST_STEPS);
     StepHistory start = world.history();
-    for (Condition done :
-        new FaultFreeRun(world, outage, random).unfinished(promised, steps)) {
+    for (Condition done : new FaultFreeRun(world, outage, random).unfinished(promised, steps)) {
       if (checkSession.check.patience().isPresent()) {
         // It was usually doomed before the walk, which makes for a far shorter trace.
         judge(checkSession, start.steps(), done);

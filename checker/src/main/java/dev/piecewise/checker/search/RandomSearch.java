@@ -21,9 +21,8 @@ final class RandomSearch {
   final List<StepHistory> starts;
   final Condition goal;
 
-/** The share of its runs that begin by drawing their settings. */
-double drawnShare;
-
+  /** The share of its runs that begin by drawing their settings. */
+  double drawnShare;
 
   private final CheckSession checkSession;
   private final int wanted;

@@ -1,15 +1,15 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.Condition;
-import dev.piecewise.checker.step.StepInput;
-import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search.Strategy;
 import dev.piecewise.checker.search.RareStates.Way;
 import dev.piecewise.checker.search.Scheduler.Weather;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.world.StepHistory;
@@ -43,9 +43,7 @@ final class RunBatch {
   /** The share of runs that have no faults for a while at first. */
   private static final double SPARED = 0.6;
 
-  
-
-private static final double AFTERSHOCK = 0.5;
+  private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
 
   private static final List<Limit> BUDGETS =
@@ -117,14 +115,14 @@ private static final double AFTERSHOCK = 0.5;
   }
 
   private StepHistory drawStart() {
-  if (owner.drawnShare == 0 || random.nextDouble() >= owner.drawnShare) {
-    return owner.starts.get(random.nextInt(owner.starts.size()));
+    if (owner.drawnShare == 0 || random.nextDouble() >= owner.drawnShare) {
+      return owner.starts.get(random.nextInt(owner.starts.size()));
+    }
+    List<Integer> number = List.of(random.nextInt(StepInput.DrawSettings.DRAWS));
+    return StepHistory.EMPTY.then(new Step(new StepInput.DrawSettings(), number, Step.WHOLE));
   }
-  List<Integer> number = List.of(random.nextInt(StepInput.DrawSettings.DRAWS));
-  return StepHistory.EMPTY.then(new Step(new StepInput.DrawSettings(), number, Step.WHOLE));
-}
 
-/** Faults must sometimes stop early, since a later one may free a run that was stuck. */
+  /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
   private int lengthOfRun() {
     boolean early =
         owner.goal == null && !checkSession.check.allFinishes().isEmpty() && random.nextInt(3) == 0;
@@ -234,27 +232,28 @@ private static final double AFTERSHOCK = 0.5;
     world.requireInvariants();
     world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
     tryOutage(world);
-LivenessChecker.requireToFinish(checkSession, world, random);
-if (tryOutage(world)) {
-  LivenessChecker.requireToFinish(checkSession, world, random);
-}
-if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
+    LivenessChecker.requireToFinish(checkSession, world, random);
+    if (tryOutage(world)) {
+      LivenessChecker.requireToFinish(checkSession, world, random);
+    }
+    if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
       shakeWhenSettled(world, scheduler);
     }
     return true;
   }
 
   /** Half the time, one of the check's outages begins here and lasts until its work is done. */
-private boolean tryOutage(World world) {
-  List<Condition> promised = checkSession.check.finishesDespite();
-  if (owner.goal != null || promised.isEmpty() || random.nextBoolean()) {
-    return false;
+  private boolean tryOutage(World world) {
+    List<Condition> promised = checkSession.check.finishesDespite();
+    if (owner.goal != null || promised.isEmpty() || random.nextBoolean()) {
+      return false;
+    }
+    LivenessChecker.requireToFinish(
+        checkSession, world, promised.get(random.nextInt(promised.size())), random);
+    return true;
   }
-  LivenessChecker.requireToFinish(checkSession, world, promised.get(random.nextInt(promised.size())), random);
-  return true;
-}
 
-/**
+  /**
    * Spends the crashes that are left on a system at rest. In the midst of a run, other work often
    * brings about a recovery that would never have begun by itself.
    */

@@ -1,7 +1,7 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.step.Counterexample;
@@ -103,7 +103,10 @@ final class Shrinker {
             .toList();
     work += STEPS_TO_SEE_IT_FINISH;
     for (Condition done :
-        new FaultFreeRun(world, named.isEmpty() ? Outage.NONE : named.getFirst().outage(), new SplittableRandom(0))
+        new FaultFreeRun(
+                world,
+                named.isEmpty() ? Outage.NONE : named.getFirst().outage(),
+                new SplittableRandom(0))
             .unfinished(named, STEPS_TO_SEE_IT_FINISH)) {
       World again = checkSession.newWorld(false, checkSession.isModelTooLarge());
       follow(again, steps, loosely);

@@ -58,7 +58,9 @@ public final class TraceUpdater {
   public static Optional<Path> update(Check check, Trace trace, Options options) {
     for (AddedSteps added : AddedSteps.values()) {
       for (StepMatching matching : List.of(StepMatching.SHARED_FIELDS, StepMatching.NEAREST)) {
-        Optional<Path> written = new TraceUpdater(trace, matching, added).attempt(check.forTraceOf(trace.headline()), options);
+        Optional<Path> written =
+            new TraceUpdater(trace, matching, added)
+                .attempt(check.forTraceOf(trace.headline()), options);
         if (written.isPresent()) {
           return written;
         }

@@ -54,10 +54,10 @@ public final class AddressOwner {
   }
 
   public boolean hasRules() {
-return !binding.rules().isEmpty();
-}
+    return !binding.rules().isEmpty();
+  }
 
-public boolean isShared() {
+  public boolean isShared() {
     return root != null && !binding.shared().isEmpty();
   }
 

@@ -9,15 +9,15 @@ import java.util.SplittableRandom;
 public final class Choices {
   private static final int SHORTAGE_ONE_IN = 6;
 
-private final List<Integer> script;
+  private final List<Integer> script;
   private final SplittableRandom random;
   private final List<Integer> made = new ArrayList<>();
   private final List<Integer> bounds = new ArrayList<>();
 
   private boolean calm;
-private boolean diskHung;
+  private boolean diskHung;
 
-private Choices(List<Integer> script, SplittableRandom random) {
+  private Choices(List<Integer> script, SplittableRandom random) {
     this.script = script;
     this.random = random;
   }
@@ -32,32 +32,32 @@ private Choices(List<Integer> script, SplittableRandom random) {
   }
 
   /** Random, but there is no fault except for a disk that hangs throughout. */
-public static Choices calm(SplittableRandom random, boolean diskHung) {
-  Choices choices = random(random);
-  choices.calm = true;
-  choices.diskHung = diskHung;
-  return choices;
-}
-
-boolean lacksRoom() {
-  return chooseFault(false);
-}
-
-boolean isDiskHung() {
-  return chooseFault(diskHung);
-}
-
-private boolean chooseFault(boolean whenCalm) {
-  if (random == null) {
-    return choose(2) == 1;
+  public static Choices calm(SplittableRandom random, boolean diskHung) {
+    Choices choices = random(random);
+    choices.calm = true;
+    choices.diskHung = diskHung;
+    return choices;
   }
-  boolean fault = calm ? whenCalm : random.nextInt(SHORTAGE_ONE_IN) == 0;
-  made.add(fault ? 1 : 0);
-  bounds.add(2);
-  return fault;
-}
 
-public int choose(int bound) {
+  boolean lacksRoom() {
+    return chooseFault(false);
+  }
+
+  boolean isDiskHung() {
+    return chooseFault(diskHung);
+  }
+
+  private boolean chooseFault(boolean whenCalm) {
+    if (random == null) {
+      return choose(2) == 1;
+    }
+    boolean fault = calm ? whenCalm : random.nextInt(SHORTAGE_ONE_IN) == 0;
+    made.add(fault ? 1 : 0);
+    bounds.add(2);
+    return fault;
+  }
+
+  public int choose(int bound) {
     if (bound < 1) {
       throw new IllegalArgumentException("there is nothing to choose from");
     } else if (bound == 1) {

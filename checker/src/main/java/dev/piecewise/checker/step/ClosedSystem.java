@@ -68,13 +68,17 @@ public final class ClosedSystem {
       throw new CompositionError(
           "The check %s has more than 30 monitors. Merge some.", check.name());
     }
-    if (!check.finishesDespite().isEmpty() && (check.patience().isEmpty() || !check.search().samples())) {
-  throw new CompositionError("The check %s must finish despite an outage. Give it a deep search and a patience.", check.name());
-}
-if (check.drawsSettings() && !check.search().samples()) {
-  throw new CompositionError("The check %s draws settings, which only a deep search does. Give it one.", check.name());
-}
-List<PrimitivePiece> parts = composition.parts();
+    if (!check.finishesDespite().isEmpty()
+        && (check.patience().isEmpty() || !check.search().samples())) {
+      throw new CompositionError(
+          "The check %s must finish despite an outage. Give it a deep search and a patience.",
+          check.name());
+    }
+    if (check.drawsSettings() && !check.search().samples()) {
+      throw new CompositionError(
+          "The check %s draws settings, which only a deep search does. Give it one.", check.name());
+    }
+    List<PrimitivePiece> parts = composition.parts();
     parts.forEach(_ -> seenBy.add(new ConcurrentHashMap<>()));
     parts.subList(0, explaining ? subject.to() : parts.size()).stream()
         .flatMap(PrimitivePiece::addresses)
@@ -102,10 +106,11 @@ List<PrimitivePiece> parts = composition.parts();
   }
 
   boolean mayHangDiskOf(int node) {
-  return !explaining && check.finishesDespite().stream().anyMatch(it -> it.outage().hungDisks().contains(node));
-}
+    return !explaining
+        && check.finishesDespite().stream().anyMatch(it -> it.outage().hungDisks().contains(node));
+  }
 
-public String nameOf(int part) {
+  public String nameOf(int part) {
     return composition.parts().get(part).name();
   }
 

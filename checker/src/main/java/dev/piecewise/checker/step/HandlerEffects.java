@@ -1,7 +1,7 @@
 package dev.piecewise.checker.step;
 
-import dev.piecewise.machine.Disk;
 import dev.piecewise.checker.HandlerListener;
+import dev.piecewise.machine.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +15,10 @@ public final class HandlerEffects implements HandlerListener.Effects {
   public Object reminder;
 
   /** The message that it took, or null. */
-public Object received;
+  public Object received;
 
-public final List<List<Disk.Change>> writes = new ArrayList<>(0);
-public final List<Emission> emissions = new ArrayList<>();
+  public final List<List<Disk.Change>> writes = new ArrayList<>(0);
+  public final List<Emission> emissions = new ArrayList<>();
   public final List<Timer> timers = new ArrayList<>(0);
   public final List<String> marks = new ArrayList<>(0);
 

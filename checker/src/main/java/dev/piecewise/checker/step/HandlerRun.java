@@ -25,7 +25,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
 
   private static final List<Long> SHARES = List.of(64L, 1024L, Long.MAX_VALUE);
 
-private final ClosedSystem closedSystem;
+  private final ClosedSystem closedSystem;
   private final AddressOwner home;
   private final MachineState machineState;
   private final StepInput stepInput;
@@ -34,7 +34,7 @@ private final ClosedSystem closedSystem;
   private final Class<?> machineClass;
   private final HandlerEffects handlerEffects = new HandlerEffects();
   private Ref<?> self;
-  
+
   private boolean stopping;
   private int effects;
 
@@ -322,21 +322,21 @@ private final ClosedSystem closedSystem;
   }
 
   @Override
-public boolean tryToReserve(String pool, long bytes) {
-  return !machineState.isShortOfMemory() || !choices.lacksRoom();
-}
+  public boolean tryToReserve(String pool, long bytes) {
+    return !machineState.isShortOfMemory() || !choices.lacksRoom();
+  }
 
-@Override
-public long evenShareOf(String pool) {
-  return machineState.isShortOfMemory() ? machineState.draw.oneOf(pool, SHARES) : Long.MAX_VALUE;
-}
+  @Override
+  public long evenShareOf(String pool) {
+    return machineState.isShortOfMemory() ? machineState.draw.oneOf(pool, SHARES) : Long.MAX_VALUE;
+  }
 
-@Override
-public boolean isDiskHung() {
-  return closedSystem.mayHangDiskOf(self.node()) && choices.isDiskHung();
-}
+  @Override
+  public boolean isDiskHung() {
+    return closedSystem.mayHangDiskOf(self.node()) && choices.isDiskHung();
+  }
 
-@Override
+  @Override
   public void mark(String name) {
     count();
     handlerEffects.marks.add(name);
@@ -364,7 +364,7 @@ public boolean isDiskHung() {
         change -> requireValue(change instanceof Put put ? put.value() : change, "stores"));
     machineState.storage().write(copy);
     handlerEffects.writes.add(copy);
-note("write ", copy);
+    note("write ", copy);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package dev.piecewise.checker.step;
 
-import dev.piecewise.checker.module.PrimitivePiece;
-import java.util.function.Function;
-import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.module.PrimitivePiece;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.checker.value.Values;
@@ -18,6 +17,7 @@ import dev.piecewise.machine.Spontaneous;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Everything at one address: the machine if one is running, its reminders and its disk. */
@@ -42,9 +42,9 @@ public final class MachineState {
   final List<Armed> armed = new ArrayList<>();
 
   /** Null unless the machine is built from drawn settings. */
-Draw draw;
+  Draw draw;
 
-/** Null until it is used. */
+  /** Null until it is used. */
   private SimulatedDisk simulatedDisk;
 
   /** Rises only after a life in which it was looked at, so that other lives compare equal. */
@@ -56,12 +56,12 @@ Draw draw;
   /** As it is before the first step. */
   public static MachineState initial(ClosedSystem closedSystem, AddressOwner home) {
     return initial(closedSystem, home, null);
-}
+  }
 
-/** The same in a run that has drawn its settings, unless the draw is null. */
-public static MachineState initial(ClosedSystem closedSystem, AddressOwner home, Draw draw) {
-var machineState = new MachineState();
-machineState.draw = home.binding().drawn().isPresent() ? draw : null;
+  /** The same in a run that has drawn its settings, unless the draw is null. */
+  public static MachineState initial(ClosedSystem closedSystem, AddressOwner home, Draw draw) {
+    var machineState = new MachineState();
+    machineState.draw = home.binding().drawn().isPresent() ? draw : null;
     if (home.root != null) {
       machineState.simulatedDisk = new SimulatedDisk(home.root.disk());
       if (home.root.boots()) {
@@ -105,23 +105,23 @@ machineState.draw = home.binding().drawn().isPresent() ? draw : null;
   }
 
   private Function<Ref<?>, ? extends Machine<?>> factoryOf(PrimitivePiece.Binding binding) {
-  return draw == null ? binding.factory() : binding.drawn().orElseThrow().apply(draw).factory();
-}
-
-boolean isShortOfMemory() {
-  return draw != null && draw.number() % 2 == 1;
-}
-
-boolean willBeReminded() {
-  for (Armed each : armed) {
-    if (each.urgency != StepInput.Urgency.SUSPICION) {
-      return true;
-    }
+    return draw == null ? binding.factory() : binding.drawn().orElseThrow().apply(draw).factory();
   }
-  return simulatedDisk != null && simulatedDisk.isSyncing();
-}
 
-private static void requireUnshared(Object one, Object another, String piece) {
+  boolean isShortOfMemory() {
+    return draw != null && draw.number() % 2 == 1;
+  }
+
+  boolean willBeReminded() {
+    for (Armed each : armed) {
+      if (each.urgency != StepInput.Urgency.SUSPICION) {
+        return true;
+      }
+    }
+    return simulatedDisk != null && simulatedDisk.isSyncing();
+  }
+
+  private static void requireUnshared(Object one, Object another, String piece) {
     Class<?> shared = ObjectSnapshot.sharedPart(one, another);
     if (shared != null) {
       throw new ViolationFound(

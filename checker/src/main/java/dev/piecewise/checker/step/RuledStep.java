@@ -1,8 +1,8 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.checker.rules.Transition;
-import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.value.Values;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
@@ -22,25 +22,26 @@ public record RuledStep(
     implements Transition {
 
   /**
- * Throws {@link ViolationFound} if it breaks one.
- *
- * @param rules null at the machine's first step
- * @return those for its next step
- */
-public List<StepRules> holdTo(List<StepRules> rules) {
-  return new UserCallback(() -> "a step rule of " + self().face(), this::piece).call(() -> apply(rules));
-}
+   * Throws {@link ViolationFound} if it breaks one.
+   *
+   * @param rules null at the machine's first step
+   * @return those for its next step
+   */
+  public List<StepRules> holdTo(List<StepRules> rules) {
+    return new UserCallback(() -> "a step rule of " + self().face(), this::piece)
+        .call(() -> apply(rules));
+  }
 
-private List<StepRules> apply(List<StepRules> earlier) {
-  List<StepRules> rules = earlier == null ? new ArrayList<>() : earlier;
-  if (earlier == null) {
-    home.binding().rules().forEach(factory -> rules.add(factory.get()));
+  private List<StepRules> apply(List<StepRules> earlier) {
+    List<StepRules> rules = earlier == null ? new ArrayList<>() : earlier;
+    if (earlier == null) {
+      home.binding().rules().forEach(factory -> rules.add(factory.get()));
+    }
+    for (StepRules each : rules) {
+      each.check(this);
+    }
+    return after.machine == null ? null : rules;
   }
-  for (StepRules each : rules) {
-    each.check(this);
-  }
-  return after.machine == null ? null : rules;
-}
 
   private String piece() {
     return system.nameOf(home.part());

@@ -84,16 +84,16 @@ public sealed interface StepInput {
   }
 
   /** Can only be a run's first step. Its choice is the number of the draw. */
-record DrawSettings() implements StepInput {
-public static final int DRAWS = 1 << 20;
+  record DrawSettings() implements StepInput {
+    public static final int DRAWS = 1 << 20;
 
-  @Override
-  public String toString() {
-    return "draw the settings";
+    @Override
+    public String toString() {
+      return "draw the settings";
+    }
   }
-}
 
-record Start(Ref<?> machine) implements StepInput {
+  record Start(Ref<?> machine) implements StepInput {
     @Override
     public String toString() {
       return "start " + machine;

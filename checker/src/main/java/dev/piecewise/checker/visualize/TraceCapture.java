@@ -115,7 +115,7 @@ final class TraceCapture {
             .toList();
       }
       case StepInput.DrawSettings _ -> IntStream.range(0, homes.size()).boxed().toList();
-default -> List.of(laneOf(stepInput.machine()));
+      default -> List.of(laneOf(stepInput.machine()));
     };
   }
 

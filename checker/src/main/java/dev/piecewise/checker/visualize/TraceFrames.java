@@ -97,7 +97,10 @@ public record TraceFrames(
     try (var workerPool = new WorkerPool(Options.standard())) {
       workerPool.supervise(
           () ->
-              traceCapture.follow(new Rerun(check.forTraceOf(trace.headline()), Options.standard(), workerPool), trace, replay));
+              traceCapture.follow(
+                  new Rerun(check.forTraceOf(trace.headline()), Options.standard(), workerPool),
+                  trace,
+                  replay));
     } catch (Counterexample | SearchInconclusive _) {
       // The film ends here, and the replay has said why.
     }

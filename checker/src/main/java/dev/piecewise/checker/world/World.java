@@ -1,12 +1,10 @@
 package dev.piecewise.checker.world;
 
-import dev.piecewise.checker.value.CannotCopy;
-import dev.piecewise.checker.step.RuledStep;
-import dev.piecewise.checker.rules.StepRules;
-import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.checker.step.AddressOwner;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.ClosedSystem;
@@ -20,11 +18,13 @@ import dev.piecewise.checker.step.MachineState;
 import dev.piecewise.checker.step.Monitors;
 import dev.piecewise.checker.step.ObservedEvent;
 import dev.piecewise.checker.step.RefinementState;
+import dev.piecewise.checker.step.RuledStep;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.StateView;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Crash;
 import java.util.ArrayList;
@@ -49,16 +49,14 @@ import java.util.stream.Stream;
 public final class World extends StateView {
   private static final int NO_NODE = Integer.MIN_VALUE;
 
-  
-
-private static final class Resident {
+  private static final class Resident {
     final AddressOwner home;
     MachineState machineState;
     final List<EnabledStep> own = new ArrayList<>();
     int lastQuestion;
 
-/** Those of the running machine. Null until its first step. */
-List<StepRules> rules;
+    /** Those of the running machine. Null until its first step. */
+    List<StepRules> rules;
 
     /** How each of its timers was last set. No state depends on that. */
     final Map<Object, HandlerEffects.Timer> timers = new HashMap<>();
@@ -79,9 +77,8 @@ List<StepRules> rules;
   private final List<ObservedEvent> unobserved = new ArrayList<>();
   private Monitors monitors;
 
-/** Null unless the first step drew the settings. */
-private Draw draw;
-
+  /** Null unless the first step drew the settings. */
+  private Draw draw;
 
   private RefinementState refinementState;
   private StepHistory stepHistory = StepHistory.EMPTY;
@@ -118,7 +115,11 @@ private Draw draw;
     }
   }
 
-  private World(World original, List<ObjectSnapshot> locals, ObjectSnapshot frozenMonitors, ObjectSnapshot frozenRules) {
+  private World(
+      World original,
+      List<ObjectSnapshot> locals,
+      ObjectSnapshot frozenMonitors,
+      ObjectSnapshot frozenRules) {
     super(original.closedSystem);
     audited = false;
     inFlight = new InFlight(original.inFlight);
@@ -127,16 +128,16 @@ private Draw draw;
     System.arraycopy(original.spent, 0, spent, 0, spent.length);
     monitors = (Monitors) frozenMonitors.thaw();
     refinementState = original.refinementState;
-draw = original.draw;
-@SuppressWarnings("unchecked") // As copies() froze it.
-var rules = (List<List<StepRules>>) frozenRules.thaw();
+    draw = original.draw;
+    @SuppressWarnings("unchecked") // As copies() froze it.
+    var rules = (List<List<StepRules>>) frozenRules.thaw();
     stepHistory = original.stepHistory;
     SearchWorker.whereabouts(this::stepsEndingIn);
     for (Resident theirs : original.residents) {
       var resident = new Resident(theirs.home, (MachineState) locals.get(residents.size()).thaw());
       resident.timers.putAll(theirs.timers);
       resident.lastQuestion = theirs.lastQuestion;
-resident.rules = rules.get(residents.size());
+      resident.rules = rules.get(residents.size());
       byHome.put(resident.home, resident);
       residents.add(resident);
       changed(resident);
@@ -149,18 +150,18 @@ resident.rules = rules.get(residents.size());
         residents.stream().map(each -> each.machineState.freeze(closedSystem, each.home)).toList();
     ObjectSnapshot frozenMonitors = monitors.freeze(closedSystem);
     ObjectSnapshot frozenRules = freezeRules();
-return () -> new World(this, locals, frozenMonitors, frozenRules);
-}
-
-private ObjectSnapshot freezeRules() {
-  var rules = new ArrayList<List<StepRules>>();
-  residents.forEach(each -> rules.add(each.rules));
-  try {
-    return ObjectSnapshot.of(rules);
-  } catch (CannotCopy e) {
-    throw ViolationFound.thrown(e, "a step rule", closedSystem.subjectName());
+    return () -> new World(this, locals, frozenMonitors, frozenRules);
   }
-}
+
+  private ObjectSnapshot freezeRules() {
+    var rules = new ArrayList<List<StepRules>>();
+    residents.forEach(each -> rules.add(each.rules));
+    try {
+      return ObjectSnapshot.of(rules);
+    } catch (CannotCopy e) {
+      throw ViolationFound.thrown(e, "a step rule", closedSystem.subjectName());
+    }
+  }
 
   private List<Step> stepsEndingIn(Step step) {
     Step last =
@@ -277,9 +278,9 @@ private ObjectSnapshot freezeRules() {
       var ready = new ArrayList<EnabledStep>();
       ready(ready);
       ready.forEach(each -> inputs.add(each.stepInput));
-if (closedSystem.check.drawsSettings() && stepHistory.length() == 0) {
-  inputs.add(new StepInput.DrawSettings());
-}
+      if (closedSystem.check.drawsSettings() && stepHistory.length() == 0) {
+        inputs.add(new StepInput.DrawSettings());
+      }
       if (closedSystem.check.faults().network() == Faults.Network.LOSSY) {
         ready.stream()
             .filter(EnabledStep::isRemoteMessage)
@@ -350,7 +351,7 @@ if (closedSystem.check.drawsSettings() && stepHistory.length() == 0) {
       switch (stepInput) {
         case StepInput.Lose _ -> inFlight.consume(message);
         case StepInput.CrashNode crash -> crash(crash, choices);
-case StepInput.DrawSettings _ -> drawSettings(choices);
+        case StepInput.DrawSettings _ -> drawSettings(choices);
         default -> handle(stepInput, message, choices);
       }
       int made = handlerEffects == null ? Step.WHOLE : cutAt(cut);
@@ -377,14 +378,14 @@ case StepInput.DrawSettings _ -> drawSettings(choices);
   }
 
   private void drawSettings(Choices choices) {
-  draw = new Draw(choices.choose(StepInput.DrawSettings.DRAWS));
-  for (Resident resident : residents) {
-    resident.machineState = MachineState.initial(closedSystem, resident.home, draw);
-    changed(resident);
+    draw = new Draw(choices.choose(StepInput.DrawSettings.DRAWS));
+    for (Resident resident : residents) {
+      resident.machineState = MachineState.initial(closedSystem, resident.home, draw);
+      changed(resident);
+    }
   }
-}
 
-private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
+  private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
     Resident resident =
         resident(message != null ? message.target.home : closedSystem.route(stepInput.machine()));
     if (message != null) {
@@ -397,8 +398,9 @@ private void handle(StepInput stepInput, EnabledStep message, Choices choices) {
         }
       }
     }
-    boolean runsHandler = resident.machineState.machine() != null && !(stepInput instanceof StepInput.BackUp);
-if (audited) {
+    boolean runsHandler =
+        resident.machineState.machine() != null && !(stepInput instanceof StepInput.BackUp);
+    if (audited) {
       DeterminismCheck determinismCheck =
           DeterminismCheck.run(
               closedSystem,
@@ -418,12 +420,14 @@ if (audited) {
       resident.lastQuestion = DeliveredMessage.questionOf(asked);
     }
     handlerEffects.timers.forEach(timer -> resident.timers.put(timer.reminder(), timer));
-if (runsHandler && closedSystem.check.appliesStepRules() && resident.home.hasRules()) {
-  var step = new RuledStep(closedSystem, resident.home, resident.machineState, stepInput, handlerEffects);
-  resident.rules = step.holdTo(resident.rules);
-}
-changed(resident);
-}
+    if (runsHandler && closedSystem.check.appliesStepRules() && resident.home.hasRules()) {
+      var step =
+          new RuledStep(
+              closedSystem, resident.home, resident.machineState, stepInput, handlerEffects);
+      resident.rules = step.holdTo(resident.rules);
+    }
+    changed(resident);
+  }
 
   private int cutAt(int wanted) {
     if (wanted == Step.WHOLE || wanted >= handlerEffects.emissions.size()) {
@@ -464,7 +468,7 @@ changed(resident);
     for (Resident victim : victims) {
       victim.machineState.crash(closedSystem, victim.home, crash, choices);
       victim.rules = null;
-changed(victim);
+      changed(victim);
     }
     see(ObservedEvent.of(crash));
   }

@@ -1,9 +1,9 @@
 package dev.piecewise.cli.bugs;
 
-import dev.piecewise.checker.Violation;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.piecewise.checker.Replay;
+import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.checker.plant.Overlay;
 import dev.piecewise.checker.plant.Patch;
@@ -131,10 +131,10 @@ final class Refresh {
   private Optional<Path> search(Overlay planted, List<String> checks, Optional<String> promise)
       throws IOException, InterruptedException {
     var arguments = new ArrayList<>(checks);
-if (promise.isPresent() && !Violation.isOfRule(promise.get())) {
-  arguments.add("--no-step-rules");
-}
-var search = new Trial.Search(arguments, effort.time, effort.threads);
+    if (promise.isPresent() && !Violation.isOfRule(promise.get())) {
+      arguments.add("--no-step-rules");
+    }
+    var search = new Trial.Search(arguments, effort.time, effort.threads);
     var others = new ArrayList<String>();
     SEARCHING.acquire();
     try {

@@ -122,13 +122,14 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   private boolean noDiagnosis;
 
   /**
- * Lets a run go on past a wrong step, to the promise that it breaks in the end. It is off since that
- * takes far longer to find. Turn it on to see what harm a broken rule does. See journal/step-rules.md.
- */
-@Option(names = "--no-step-rules", description = "Do not hold machines to their step rules.")
-private boolean noStepRules;
+   * Lets a run go on past a wrong step, to the promise that it breaks in the end. It is off since
+   * that takes far longer to find. Turn it on to see what harm a broken rule does. See
+   * journal/step-rules.md.
+   */
+  @Option(names = "--no-step-rules", description = "Do not hold machines to their step rules.")
+  private boolean noStepRules;
 
-@Option(names = "--list", description = "List the checks instead of running them.")
+  @Option(names = "--list", description = "List the checks instead of running them.")
   private boolean list;
 
   @Option(
@@ -328,7 +329,9 @@ private boolean noStepRules;
     }
     List<Result> fresh = runAll(unknown);
     cachedVerdicts.learn(
-        unknown, fresh, calledOff || noStepRules ? Optional.empty() : Optional.of(effortOf(unknown)));
+        unknown,
+        fresh,
+        calledOff || noStepRules ? Optional.empty() : Optional.of(effortOf(unknown)));
     fresh.forEach(result -> results.put(result.check().name(), result));
     return selected.stream().map(entry -> results.get(entry.check().name())).toList();
   }
@@ -381,7 +384,8 @@ private boolean noStepRules;
 
   private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
     Check check = entry.check();
-    return new TimeSlicedRunner.Item(noStepRules ? check.withoutStepRules() : check,
+    return new TimeSlicedRunner.Item(
+        noStepRules ? check.withoutStepRules() : check,
         options()
             .suite(entry.suite())
             .progress(line -> progressDisplay.update(check.name(), line)));

@@ -126,7 +126,8 @@ public final class CoordinatorChecks implements Suite {
   private static List<Check> deep() {
     return List.of(
         CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
-            .safety("safety.ledger").drawingSettings()
+            .safety("safety.ledger")
+            .drawingSettings()
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reaches("50 messages in flight", view -> view.inFlight() >= 50)
@@ -141,7 +142,8 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 1000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
-            .refinement("refines.ids").drawingSettings()
+            .refinement("refines.ids")
+            .drawingSettings()
             .clockReadings(0, 1000, 2000)
             .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
             .search(Search.deep(LOOSE, 1000, 300)),
@@ -172,11 +174,13 @@ public final class CoordinatorChecks implements Suite {
             .reachesMark(COMMITTED, DECLINED, "map is stale")
             .search(Search.deep(LOOSE, 2000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.anything())
-            .refinement("refines.anything").drawingSettings()
+            .refinement("refines.anything")
+            .drawingSettings()
             .reachesMark(COMMITTED, DECLINED, "answered IdReused")
             .search(Search.deep(LOOSE, 500, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.sweeps())
-            .refinement("refines.sweeps").drawingSettings()
+            .refinement("refines.sweeps")
+            .drawingSettings()
             .reachesMark("answered Keys", "answered Size")
             .search(Search.deep(LOOSE, 1000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.sweeps())

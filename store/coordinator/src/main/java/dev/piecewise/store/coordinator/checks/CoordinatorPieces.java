@@ -1,7 +1,7 @@
 package dev.piecewise.store.coordinator.checks;
 
-import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -115,15 +115,17 @@ public final class CoordinatorPieces {
   static Piece withDepartures(
       List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
     return Piece.real("coordinator")
-        .bind(Coordinator.blueprint(map, coordinatorSettings)).obeying(CoordinatorRules::new).drawnAs(draw -> Coordinator.blueprint(map, drawn(draw, coordinatorSettings)))
+        .bind(Coordinator.blueprint(map, coordinatorSettings))
+        .obeying(CoordinatorRules::new)
+        .drawnAs(draw -> Coordinator.blueprint(map, drawn(draw, coordinatorSettings)))
         .start(addresses.toArray(Ref<?>[]::new));
   }
 
   private static CoordinatorSettings drawn(Draw draw, CoordinatorSettings declared) {
-  return draw.mixOf(List.of(declared, HASTY, PATIENT, CoordinatorSettings.production()));
-}
+    return draw.mixOf(List.of(declared, HASTY, PATIENT, CoordinatorSettings.production()));
+  }
 
-/** What a model stands for: coordinators on models of two shards, with the same keys. */
+  /** What a model stands for: coordinators on models of two shards, with the same keys. */
   static Piece standingFor(StoreModel model, List<Ref<?>> addresses) {
     ShardMap map = ShardMap.even(List.of(List.of(100, 101, 102), List.of(103, 104, 105)));
     return real(addresses.stream().map(it -> it.as(Store.COORDINATOR)).toList(), map, HASTY)

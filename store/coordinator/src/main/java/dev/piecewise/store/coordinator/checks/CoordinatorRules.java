@@ -1,30 +1,30 @@
 package dev.piecewise.store.coordinator.checks;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Bytes;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.OpEvaluator;
 import java.util.Optional;
-import dev.piecewise.store.contracts.shard.RecordedOutcome;
-import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.checker.rules.StepRules;
-import dev.piecewise.store.contracts.store.Store;
-import java.util.stream.Stream;
-import dev.piecewise.store.contracts.shard.Subtransaction;
-import dev.piecewise.checker.rules.Transition;
 import java.util.TreeMap;
-import dev.piecewise.store.contracts.shard.Vote;
+import java.util.stream.Stream;
+
 /**
  * The rules of the commit protocol for each step of one coordinator, from its messages alone. No
  * message says which request an attempt serves, so the two are matched by their operations.
@@ -33,8 +33,7 @@ final class CoordinatorRules implements StepRules {
   /** What a request asks or an attempt does, however it is cut into parts. */
   private record Work(Optional<Bytes> id, List<Op> opsByKey) {
     static Work of(Optional<Bytes> id, Stream<Op> ops) {
-      return new Work(
-          id, ops.sorted(Comparator.comparing(Op::key)).toList());
+      return new Work(id, ops.sorted(Comparator.comparing(Op::key)).toList());
     }
 
     /** Null unless the command is a transaction. */
@@ -48,8 +47,7 @@ final class CoordinatorRules implements StepRules {
     }
 
     boolean mayWrite() {
-      return id.isPresent()
-          || opsByKey.stream().anyMatch(OpEvaluator::mayWrite);
+      return id.isPresent() || opsByKey.stream().anyMatch(OpEvaluator::mayWrite);
     }
   }
 
@@ -171,7 +169,8 @@ final class CoordinatorRules implements StepRules {
   private void requirePermitted(Transition step, Work work, String rule) {
     // A claim with no operations only records a decline.
     if (!flushes && !work.opsByKey().isEmpty()) {
-      long live = attempts.stream().filter(it -> work.equals(it.work) && it.mayTakeEffect()).count();
+      long live =
+          attempts.stream().filter(it -> work.equals(it.work) && it.mayTakeEffect()).count();
       step.require(live <= Collections.frequency(permitted, work), rule, work);
     }
   }

@@ -1,21 +1,22 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.HashMap;
 import java.util.List;
-import dev.piecewise.store.contracts.log.LogDependency;
 import java.util.Map;
-import dev.piecewise.store.contracts.shard.PeerShard;
 import java.util.function.Predicate;
-import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
-import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.participant.ShardRow;
-import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.checker.rules.Transition;
-import dev.piecewise.store.contracts.shard.Vote;
+
 /**
  * What must be committed before a leader says something: part of {@link ParticipantRules}. It may
  * have been deposed, and then its last writes never happened and its rows are stale.
@@ -62,17 +63,18 @@ final class AnswerRules {
   }
 
   /** A child may drop what it copies. It reads those votes again before it tells them. */
-private void noteVotesIn(Table.Write write) {
-  if (write.changes().stream().noneMatch(it -> it instanceof Disk.Put(_, ShardRow.LastReceivedChunk _))) {
-    for (Disk.Change change : write.changes()) {
-      if (change instanceof Disk.Put put) {
-        noteRow(put.key(), put.value(), write.number());
+  private void noteVotesIn(Table.Write write) {
+    if (write.changes().stream()
+        .noneMatch(it -> it instanceof Disk.Put(_, ShardRow.LastReceivedChunk _))) {
+      for (Disk.Change change : write.changes()) {
+        if (change instanceof Disk.Put put) {
+          noteRow(put.key(), put.value(), write.number());
+        }
       }
     }
   }
-}
 
-private void noteRow(Bytes key, Object value, long write) {
+  private void noteRow(Bytes key, Object value, long write) {
     Vote vote = KnownRows.voteIn(value);
     if (vote != null) {
       votes.putIfAbsent(RowKeys.attemptIn(key), new Logged(vote, write));

@@ -1,18 +1,19 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.piecewise.store.contracts.log.LogDependency;
 import java.util.Map;
-import dev.piecewise.store.contracts.shard.PeerShard;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.participant.ShardRow;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import dev.piecewise.store.contracts.shard.Subtransaction;
+
 /** What a participant has been told of attempts: its own parts, and why they may be decided. */
 final class DecisionEvidence {
   private final Map<AttemptId, Set<Subtransaction>> parts = new HashMap<>();

@@ -1,21 +1,22 @@
 package dev.piecewise.store.participant.checks;
 
-import java.util.ArrayList;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Bytes;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.OpFailure;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
-import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.shard.Subtransaction;
-import dev.piecewise.checker.rules.Transition;
-import dev.piecewise.store.contracts.ops.VersionedValue;
-import dev.piecewise.store.contracts.shard.Vote;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What locks and escrow are for, stated of the rows alone: a vote stays true until its attempt is
  * decided, whichever of the other undecided attempts commit. Part of {@link ParticipantRules}.
@@ -43,7 +44,10 @@ final class IsolationRules {
   private IsolationRules() {}
 
   static void check(
-      Transition step, List<ShardRow.Prepared> undecided, Map<Bytes, Object> rows, SlotRange slots) {
+      Transition step,
+      List<ShardRow.Prepared> undecided,
+      Map<Bytes, Object> rows,
+      SlotRange slots) {
     var holders = new ArrayList<Holder>();
     var claimed = new HashSet<Bytes>();
     for (ShardRow.Prepared held : undecided) {
@@ -95,7 +99,8 @@ final class IsolationRules {
     }
     for (long delta : new long[] {debits, credits}) {
       VersionedValue extreme =
-          delta != 0 && OpEvaluator.apply(new Op.Add(key, delta), cell) instanceof OpEvaluator.Held it
+          delta != 0
+                  && OpEvaluator.apply(new Op.Add(key, delta), cell) instanceof OpEvaluator.Held it
               ? it.after()
               : cell;
       step.require(

@@ -1,17 +1,18 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.piecewise.machine.Bytes;
 import java.util.Deque;
-import dev.piecewise.machine.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import dev.piecewise.store.participant.ShardRow;
-import dev.piecewise.store.contracts.table.Table;
 import java.util.TreeMap;
-import dev.piecewise.store.contracts.shard.Vote;
+
 /** The rows that a leader has read or written in its reign. Of any other it can know nothing. */
 final class KnownRows {
   /** As of the last write that was acknowledged. */

@@ -1,7 +1,7 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.ops.Slots;
@@ -132,11 +132,16 @@ public final class ParticipantPieces {
   public static Piece unstarted(
       ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
     return Piece.real("participant")
-        .bind(Participant.blueprint(founding, participantSettings, fetcher)).obeying(ParticipantRules::new).drawnAs(draw -> Participant.blueprint(founding, drawn(draw, participantSettings), fetcher));
-}
+        .bind(Participant.blueprint(founding, participantSettings, fetcher))
+        .obeying(ParticipantRules::new)
+        .drawnAs(
+            draw -> Participant.blueprint(founding, drawn(draw, participantSettings), fetcher));
+  }
 
-private static ParticipantSettings drawn(Draw draw, ParticipantSettings declared) {
-  return draw.mixOf(List.of(declared, PLAIN, TIGHT, FRUGAL, ParticipantSettings.production(Duration.ofHours(1))));
+  private static ParticipantSettings drawn(Draw draw, ParticipantSettings declared) {
+    return draw.mixOf(
+        List.of(
+            declared, PLAIN, TIGHT, FRUGAL, ParticipantSettings.production(Duration.ofHours(1))));
   }
 
   public static Piece fetchers(List<Integer> nodes, String name) {

@@ -1,15 +1,16 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.participant.FollowerRelay;
-import dev.piecewise.store.participant.Participant;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.checker.rules.Transition;
+import dev.piecewise.store.participant.FollowerRelay;
+import dev.piecewise.store.participant.Participant;
+
 /**
- * The rules of the commit protocol for each step of one participant. They rest on its messages alone,
- * since it reads and writes its table by messages too. None spans a forced recovery.
+ * The rules of the commit protocol for each step of one participant. They rest on its messages
+ * alone, since it reads and writes its table by messages too. None spans a forced recovery.
  */
 final class ParticipantRules implements StepRules {
   private final DecisionEvidence evidence = new DecisionEvidence();

@@ -86,7 +86,8 @@ final class ShardRandomChecks {
         .reaches(
             "three attempts hold keys on a shard", view -> ShardStates.mostUndecided(view) >= 3)
         .reachesMark("resolved to commit", "asked about a forgotten attempt", "overloaded")
-        .drawingSettings().search(Search.deep(STORMY, 2_000, 800));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 2_000, 800));
   }
 
   /** Few timers and mishaps, or most attempts would be refused before they meet. */
@@ -138,7 +139,8 @@ final class ShardRandomChecks {
         .clockReadings(ShardWorkloads.DEADLINE_MILLIS - 1, ShardWorkloads.DEADLINE_MILLIS + 1)
         .reaches("three crashes", view -> view.crashes() == 3)
         .reachesMark("forgot an id", "forgot a deleted key")
-        .drawingSettings().search(Search.deep(STORMY, 1_000, 500));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 1_000, 500));
   }
 
   private static Check refinement(
@@ -146,7 +148,8 @@ final class ShardRandomChecks {
     return shardScenario
         .refinement("participant.refines-shard." + name, errands, MEASURED)
         .reaches("three crashes", view -> view.crashes() == 3)
-        .drawingSettings().search(Search.deep(STORMY, runs, 400));
+        .drawingSettings()
+        .search(Search.deep(STORMY, runs, 400));
   }
 
   /** Few timers and mishaps again, so that attempts meet. */
@@ -156,7 +159,8 @@ final class ShardRandomChecks {
             "participant.refines-shard.anything", ShardWorkloads.ANYTHING_LARGE, HASTY)
         .invariant("bodies match outlines", ShardStates::bodiesMatchOutlines)
         .reachesMark("waited for keys", "wounded a younger holder", "fetched a large value")
-        .drawingSettings().search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
+        .drawingSettings()
+        .search(Search.deep(STORMY.timers(12).mishaps(3), 500, 500));
   }
 
   /**
@@ -180,7 +184,8 @@ final class ShardRandomChecks {
         .finishes("every request is answered", ShardRandomChecks::isAnswered)
         .finishes("no key stays locked", ShardStates::noKeyIsLocked)
         .reachesMark("waited for keys")
-        .drawingSettings().search(Search.deep(STORMY, 300, 300));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 300, 300));
   }
 
   private static Check declined() {
@@ -262,7 +267,8 @@ final class ShardRandomChecks {
         .patience(10_000)
         .finishes("every request is answered", ShardRandomChecks::isAnswered)
         .reachesMark("fetched a large value", "recovered an undecided attempt")
-        .drawingSettings().search(Search.deep(STORMY, 1_000, 300));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 1_000, 300));
   }
 
   private static Check keepingBooks(Check check) {

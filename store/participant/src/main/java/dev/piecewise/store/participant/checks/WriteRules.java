@@ -1,29 +1,30 @@
 package dev.piecewise.store.participant.checks;
 
-import java.util.ArrayList;
-import dev.piecewise.store.contracts.shard.AttemptId;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.LeadershipStart;
-import java.util.List;
 import dev.piecewise.store.contracts.log.LogDependency;
-import java.util.Map;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
-import java.util.Optional;
+import dev.piecewise.store.contracts.ops.TransactionIds;
+import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
-import java.util.function.Predicate;
-import dev.piecewise.store.participant.RowKeys;
-import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.SlotWatermarks;
 import dev.piecewise.store.contracts.shard.Subtransaction;
-import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.ops.TransactionIds;
-import dev.piecewise.checker.rules.Transition;
-import java.util.TreeMap;
-import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.participant.RowKeys;
+import dev.piecewise.store.participant.ShardRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
 /** What each write of a leader may change, and what it must: part of {@link ParticipantRules}. */
 final class WriteRules {
   private final int shard;
@@ -152,7 +153,8 @@ final class WriteRules {
         "a new vote lies between the seal and the watermark of votes",
         attempt);
     // It has one part, or was decided before its vote was written.
-    if (vote instanceof Vote.Yes && holders.stream().noneMatch(it -> it.attempt().equals(attempt))) {
+    if (vote instanceof Vote.Yes
+        && holders.stream().noneMatch(it -> it.attempt().equals(attempt))) {
       evidence.partsOf(attempt).forEach(mayCommit::add);
     }
   }
@@ -216,7 +218,8 @@ final class WriteRules {
         long deadline = TransactionIds.deadlineOf(RowKeys.keyIn(row));
         step.require(
             KnownRows.all(rows.latest, ShardRow.Generation.class).stream()
-                .anyMatch(it -> deadline < it.expiredBelowMillis() && it.number() > id.generation() + 1),
+                .anyMatch(
+                    it -> deadline < it.expiredBelowMillis() && it.number() > id.generation() + 1),
             "an id is forgotten only after a whole generation, and once its deadline has expired",
             RowKeys.keyIn(row));
       }

@@ -1,21 +1,19 @@
 package dev.piecewise.store.replication.checks;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.function.IntPredicate;
-import java.util.List;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.replication.LogId;
-import java.util.Map;
 import dev.piecewise.store.replication.Membership;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.ReplicaIncarnation;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.Replication;
-import java.util.Set;
-import dev.piecewise.checker.rules.Transition;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import dev.piecewise.store.replication.checks.ReplicaRules.Standing;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** When a replica may vote, stand and lead: part of {@link ReplicaRules}. */
 final class ElectionRules {
@@ -58,11 +56,11 @@ final class ElectionRules {
   }
 
   /** A sole member stands in the very step that ends its forced restart. */
-void noteForcedRestart() {
-standing = true;
-}
+  void noteForcedRestart() {
+    standing = true;
+  }
 
-private void noteInput(Object message, Standing before) {
+  private void noteInput(Object message, Standing before) {
     switch (message) {
       case Raft.VoteRequest request when request.term() > before.term() ->
           ballots.put(request.term(), new Ballot(request, isUpToDate(request.last(), before)));

@@ -1,15 +1,17 @@
 package dev.piecewise.store.replication.checks;
 
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.replication.LogId;
-import java.util.Objects;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.RaftEntry;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.replication.checks.ReplicaRules.Standing;
+import java.util.Objects;
 
-/** What a replica that does not lead may do to its log in one term: part of {@link ReplicaRules}. */
+/**
+ * What a replica that does not lead may do to its log in one term: part of {@link ReplicaRules}.
+ */
 final class FollowerRules {
   /** The last index at which a message of this term has shown the log to match the leader's. */
   private long matched;
@@ -33,7 +35,8 @@ final class FollowerRules {
     long commit = after.committed().index();
     step.require(
         commit <= Math.max(before.committed().index(), Math.min(leaderCommit, matched)),
-        "a follower commits only entries that match its leader's, and that the leader has committed",
+        "a follower commits only entries that match its leader's, and that the leader has"
+            + " committed",
         after.committed());
     step.forEachSent((_, message) -> checkSent(step, message, after));
   }
@@ -65,7 +68,8 @@ final class FollowerRules {
   }
 
   private static boolean isRefused(Transition step) {
-    return step.sent(Raft.Reply.class).stream().anyMatch(it -> !(it instanceof Raft.AppendAccepted));
+    return step.sent(Raft.Reply.class).stream()
+        .anyMatch(it -> !(it instanceof Raft.AppendAccepted));
   }
 
   static LogId endOf(Raft.AppendEntries append) {

@@ -1,16 +1,16 @@
 package dev.piecewise.store.replication.checks;
 
-import dev.piecewise.store.replication.IncarnationRecord;
-import java.util.function.IntPredicate;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.log.Log;
-import java.util.Map;
+import dev.piecewise.store.replication.IncarnationRecord;
 import dev.piecewise.store.replication.Membership;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
-import dev.piecewise.checker.rules.Transition;
-import java.util.TreeMap;
 import dev.piecewise.store.replication.checks.ReplicaRules.Standing;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** What a leader may send and conclude in its term: part of {@link ReplicaRules}. */
 final class LeaderRules {
@@ -78,7 +78,8 @@ final class LeaderRules {
         justified == now.commitIndex(),
         "an entry commits once it is durable on a trusted majority, or on all members",
         after.committed(),
-        then.members(), Map.copyOf(answers));
+        then.members(),
+        Map.copyOf(answers));
   }
 
   private boolean isQuorum(
@@ -115,7 +116,8 @@ final class LeaderRules {
     }
     step.require(
         then.outgoing().isEmpty()
-            ? areSame(now.outgoing(), then.voters()) : areSame(now.voters(), then.voters()) && now.outgoing().isEmpty(),
+            ? areSame(now.outgoing(), then.voters())
+            : areSame(now.voters(), then.voters()) && now.outgoing().isEmpty(),
         "members change only through a joint configuration",
         then,
         now);
@@ -127,11 +129,11 @@ final class LeaderRules {
   }
 
   /** Their order only says who should lead. */
-private static boolean areSame(List<Integer> nodes, List<Integer> others) {
-return nodes.size() == others.size() && nodes.containsAll(others);
-}
+  private static boolean areSame(List<Integer> nodes, List<Integer> others) {
+    return nodes.size() == others.size() && nodes.containsAll(others);
+  }
 
-private void checkSent(Transition step, Object message, ReplicaStatus then, Standing after) {
+  private void checkSent(Transition step, Object message, ReplicaStatus then, Standing after) {
     ReplicaStatus now = after.status();
     switch (message) {
       case Raft.AppendEntries append -> {
@@ -159,7 +161,8 @@ private void checkSent(Transition step, Object message, ReplicaStatus then, Stan
                   now,
                   now.commitIndex()),
               "leadership is confirmed by a quorum that has answered since the request",
-              confirmed, Map.copyOf(answers));
+              confirmed,
+              Map.copyOf(answers));
       case Log.MembersChanged changed ->
           step.require(
               areSame(now.members().voters(), changed.members())

@@ -1,14 +1,15 @@
 package dev.piecewise.store.replication.checks;
 
-import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import dev.piecewise.machine.Crash;
-import java.util.List;
 import dev.piecewise.checker.Outage;
-import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.log.model.AnyLogClient;
+import dev.piecewise.store.replication.ReplicaStatus;
+import java.util.List;
+
 /** Two healthy replicas of three go on, however long the third stays stopped, cut off or hung. */
 final class OutageChecks {
   private static final List<Integer> NODES = List.of(0, 1, 2);
@@ -23,7 +24,8 @@ final class OutageChecks {
             .reachesMark("leader cut off")
             .search(
                 RaftScenario.onceFounded(
-                    Search.deep(Bounds.standard().crashes(1).duplicates(10).timers(40), 1_500, 150)));
+                    Search.deep(
+                        Bounds.standard().crashes(1).duplicates(10).timers(40), 1_500, 150)));
     for (int node : NODES) {
       int next = (node + 1) % NODES.size();
       int last = (node + 2) % NODES.size();

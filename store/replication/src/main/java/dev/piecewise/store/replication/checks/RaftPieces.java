@@ -34,7 +34,9 @@ public final class RaftPieces {
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
   /** Messages are limited by their size, and a few entries are kept for a follower that lags. */
-private static final ReplicationSettings RETAINING = TINY.with(new Batching(1, 100, 1, Log.PACE, Log.PACE_BYTES, 1)).with(new Retention(2, 128, 512, 2));
+  private static final ReplicationSettings RETAINING =
+      TINY.with(new Batching(1, 100, 1, Log.PACE, Log.PACE_BYTES, 1))
+          .with(new Retention(2, 128, 512, 2));
 
   /** The same, and a follower is demoted after a short silence, and a failed hand-back counts. */
   public static final ReplicationSettings DEMOTING =
@@ -51,7 +53,18 @@ private static final ReplicationSettings RETAINING = TINY.with(new Batching(1, 1
 
   /** The replicas of any log. None is started. */
   public static Piece unstarted(ReplicationSettings settings) {
-    return Piece.real("replication").bind(blueprint(settings)).obeying(ReplicaRules::new).drawnAs(draw -> blueprint(draw.mixOf(List.of(settings, GATHERING, RETAINING, ReplicationSettings.standard().with(settings.timing())))));
+    return Piece.real("replication")
+        .bind(blueprint(settings))
+        .obeying(ReplicaRules::new)
+        .drawnAs(
+            draw ->
+                blueprint(
+                    draw.mixOf(
+                        List.of(
+                            settings,
+                            GATHERING,
+                            RETAINING,
+                            ReplicationSettings.standard().with(settings.timing())))));
   }
 
   /** Replicas with a stand-in for placement at each. Only their clients can see them. */

@@ -83,7 +83,8 @@ final class RaftRandomChecks {
 
   private static List<Check> declared() {
     return List.of(
-        stormy(THREE.safety("deep", RESTARTS)).drawingSettings()
+        stormy(THREE.safety("deep", RESTARTS))
+            .drawingSettings()
             .reachesMark("snapshot installed", "entries overwritten", "lead handed over")
             .search(Search.deep(STORMY, 4_000, 600)),
         UNBATCHED
@@ -105,10 +106,13 @@ final class RaftRandomChecks {
             .safety("overtaken-with-a-learner")
             .reachesMark("suspect cleared")
             .search(onceOvertaken(STORMY, 2_000, 80)),
-        stormy(BUSY.safety("busy", RESTARTS)).drawingSettings()
+        stormy(BUSY.safety("busy", RESTARTS))
+            .drawingSettings()
             .reaches("50 messages in flight", view -> view.inFlight() >= 50)
             .search(onceFounded(STORMY, 500, 1_500)),
-        moving(MOVING.safety("moving", RESTARTS)).drawingSettings().search(onceFounded(STORMY, 2_000, 800)),
+        moving(MOVING.safety("moving", RESTARTS))
+            .drawingSettings()
+            .search(onceFounded(STORMY, 2_000, 800)),
         shrinkingOntoTheDead(),
         stormy(FIVE.safety("five", RESTARTS)).search(onceFounded(STORMY, 1_000, 600)),
         ALONE
@@ -122,9 +126,12 @@ final class RaftRandomChecks {
             .withInvariants(stormy(DIRECTORY.progress("deep", Crash.values())))
             .reachesMark("snapshot installed", "leader cut off")
             .search(onceFounded(STORMY, 20_000, 300)),
-        stormy(BUSY.progress("busy", RESTARTS)).drawingSettings().search(onceFounded(STORMY, 300, 800)),
+        stormy(BUSY.progress("busy", RESTARTS))
+            .drawingSettings()
+            .search(onceFounded(STORMY, 300, 800)),
         moving(MOVING.progress("moving", Crash.values())).search(onceFounded(STORMY, 5_000, 500)),
-        stormy(PACED.refinement("deep", RESTARTS)).drawingSettings()
+        stormy(PACED.refinement("deep", RESTARTS))
+            .drawingSettings()
             .reaches("two reigns at once", RaftStates::hasTwoReigns)
             .reachesMark("snapshot installed", "understudy answered first")
             .search(onceFounded(STORMY, 3_000, 400)),

@@ -1,16 +1,18 @@
 package dev.piecewise.store.replication.checks;
 
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.LogId;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.checker.rules.StepRules;
-import dev.piecewise.checker.rules.Transition;
+
 /**
  * The rules of Raft's figure 2, and of this design's suspects, for each step of one replica. They
- * rest on its messages, its disk and its public status. None spans a forced restart or a retirement.
+ * rest on its messages, its disk and its public status. None spans a forced restart or a
+ * retirement.
  */
 final class ReplicaRules implements StepRules {
   /** What a replica shows of itself between two steps. */
@@ -58,7 +60,9 @@ final class ReplicaRules implements StepRules {
       checkLog(step, after.status());
       step.require(
           !after.isMember() || step.willBeReminded(), "a member always has a timer running");
-    } else { election.noteForcedRestart(); leader = null;
+    } else {
+      election.noteForcedRestart();
+      leader = null;
       follower = new FollowerRules();
     }
     before = after;

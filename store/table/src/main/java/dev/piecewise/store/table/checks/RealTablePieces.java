@@ -14,9 +14,10 @@ public final class RealTablePieces {
   private static final Duration ANY_TIME = Duration.ofSeconds(1);
 
   /** A chunk holds a few rows, and a few commands are worth a sync. */
-private static final TableSettings SEVERAL_ROWS = new TableSettings(4, 100, ANY_TIME, 50, ANY_TIME, 1, 100, ANY_TIME);
+  private static final TableSettings SEVERAL_ROWS =
+      new TableSettings(4, 100, ANY_TIME, 50, ANY_TIME, 1, 100, ANY_TIME);
 
-private RealTablePieces() {}
+  private RealTablePieces() {}
 
   /** One row to a chunk, and two tries for each. */
   public static TableSettings tiny(int saveAfterCommands) {
@@ -34,7 +35,19 @@ private RealTablePieces() {}
   }
 
   public static Piece replicas(String name, List<Integer> nodes, TableSettings settings) {
-    Piece piece = Piece.real("table").bind(TableReplica.blueprint(settings)).obeying(TableRules::new).drawnAs(draw -> TableReplica.blueprint(draw.mixOf(List.of(settings, throttled(3), SEVERAL_ROWS, TableSettings.production()))));
+    Piece piece =
+        Piece.real("table")
+            .bind(TableReplica.blueprint(settings))
+            .obeying(TableRules::new)
+            .drawnAs(
+                draw ->
+                    TableReplica.blueprint(
+                        draw.mixOf(
+                            List.of(
+                                settings,
+                                throttled(3),
+                                SEVERAL_ROWS,
+                                TableSettings.production()))));
     for (int node : nodes) {
       piece = piece.start(Table.REPLICA.at(node, name));
     }

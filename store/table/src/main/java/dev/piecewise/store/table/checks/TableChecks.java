@@ -61,7 +61,8 @@ public final class TableChecks implements Suite {
         refinement("table.refines.deep", THREE, new Demand(TWO_KEYS, 5, 8, 3, 2, true), 1)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark("table copied", "table copy given up")
-            .drawingSettings().search(Search.deep(LARGE, 1_500, 250)),
+            .drawingSettings()
+            .search(Search.deep(LARGE, 1_500, 250)),
         safety("table.safety.crashed-copies", TWO, TWO_WRITES, 2)
             .reachesMark("table copied")
             .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
@@ -75,14 +76,16 @@ public final class TableChecks implements Suite {
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reaches("a row is ahead of its table", TableStates::aRowIsAhead)
             .reachesMark("table copied", "table copy given up", "table copy resumed")
-            .drawingSettings().search(Search.deep(LARGE, 10_000, 400)),
+            .drawingSettings()
+            .search(Search.deep(LARGE, 10_000, 400)),
         progress("table.progress.copies", TWO, TWO_WRITES, RealTablePieces.tiny(2))
             .reachesMark("table copied")
             .search(Search.exhaustive(SMALL.crashes(1).damagedDisks(1))),
         progress("table.progress.deep", THREE, BUSY, RealTablePieces.tiny(2))
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark("table copied")
-            .drawingSettings().search(Search.deep(LARGE, 4_000, 300)),
+            .drawingSettings()
+            .search(Search.deep(LARGE, 4_000, 300)),
         progress("table.progress.throttled", THREE, BUSY, RealTablePieces.throttled(2))
             .invariant("no row is behind its table's position", TableStates::noRowIsBehind)
             .reachesMark("table copied", "table copy throttled", "table copy given up")

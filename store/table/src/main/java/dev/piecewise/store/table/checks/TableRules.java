@@ -1,16 +1,17 @@
 package dev.piecewise.store.table.checks;
 
-import java.util.ArrayList;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import java.util.HashMap;
 import dev.piecewise.store.contracts.log.Log;
-import java.util.Map;
-import dev.piecewise.store.table.SnapshotTransfer;
-import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.checker.rules.Transition;
+import dev.piecewise.store.table.SnapshotTransfer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
+
 /** The rules for each step of one table replica, from its messages and its disk. */
 final class TableRules implements StepRules {
   /** The reign in which it leads, or 0. */
