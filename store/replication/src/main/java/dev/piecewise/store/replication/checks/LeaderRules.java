@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication.checks;
 
+import java.util.List;
 import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.IncarnationRecord;
