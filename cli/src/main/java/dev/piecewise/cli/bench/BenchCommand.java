@@ -84,7 +84,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = {
         "Changes the ledger: uniform; one-key, in every transfer; moving, hot spots every 2 s;"
             + " hot-reads, eight times as many; bursts, of four times the rate for 100 ms a"
-            + " second.",
+            + " second; hottest-share, only what touches the hottest of 256 shards among 4"
+            + " billion accounts, of which --rate 3550 is the share of 40,000.",
         "Or adds to it: wide, TXN and MGET of 100 accounts; watch, loops; large, values; stock,"
             + " MULTI/EXEC, SET and GET."
       })
@@ -145,6 +146,13 @@ public final class BenchCommand implements Callable<Integer> {
           "Climbs from --rate to the peak, offers three times that for --time, and returns to"
               + " normal. Yielding clients accept a refusal; stubborn ones resend 5 ms later.")
   private OverloadBenchmark.Clients overload;
+
+  @Option(
+      names = "--via",
+      split = ",",
+      paramLabel = "NODE",
+      description = "The nodes that clients connect to. Default: all.")
+  private List<Integer> via;
 
   @Option(names = "--timeline", description = "Shows each second; with --json, each tenth too.")
   private boolean timeline;
@@ -224,7 +232,7 @@ public final class BenchCommand implements Callable<Integer> {
         Exit.onBadInput(
             () -> {
               return new Ledger(
-                  clusterSnapshot.forClients(),
+                  via == null ? clusterSnapshot.forClients() : clusterSnapshot.forClients().via(via),
                   accounts,
                   skew,
                   chosenSeed,

@@ -15,6 +15,7 @@ import picocli.CommandLine.TypeConversionException;
 enum WorkloadVariant {
   UNIFORM,
   ONE_KEY,
+  HOTTEST_SHARE,
   MOVING,
   HOT_READS,
   BURSTS,
@@ -42,7 +43,8 @@ enum WorkloadVariant {
     return new Skew(
         twists.contains(UNIFORM) ? 0 : zipf,
         twists.contains(ONE_KEY),
-        twists.contains(MOVING) ? (long) SECONDS_BETWEEN_MOVES * transfersPerSecond : Skew.NEVER);
+        twists.contains(MOVING) ? (long) SECONDS_BETWEEN_MOVES * transfersPerSecond : Skew.NEVER,
+        twists.contains(HOTTEST_SHARE));
   }
 
   static RetryPolicy habits(List<WorkloadVariant> twists) {

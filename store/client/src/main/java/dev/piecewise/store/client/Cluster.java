@@ -27,6 +27,14 @@ public final class Cluster {
     return nodes;
   }
 
+  /** The same cluster, for a client that connects only to some of its nodes. */
+  public Cluster via(List<Integer> ids) {
+    if (ids.stream().anyMatch(id -> id < 0 || id >= nodes.size())) {
+      throw new IllegalArgumentException("the nodes are 0 to " + (nodes.size() - 1));
+    }
+    return new Cluster(ids.stream().map(nodes::get).toList(), slot -> shardOfSlot[slot]);
+  }
+
   public int shardCount() {
     return shardCount;
   }

@@ -6,8 +6,9 @@ package dev.piecewise.audit.ledger;
  * @param zipf the exponent; 0 is uniform
  * @param oneInAll whether the hottest account pays or is paid in every transfer
  * @param movesEvery after so many transfers, other accounts are the hot ones
+ * @param hottestShare see {@link HottestShare}
  */
-public record Skew(double zipf, boolean oneInAll, long movesEvery) {
+public record Skew(double zipf, boolean oneInAll, long movesEvery, boolean hottestShare) {
   public static final long NEVER = Long.MAX_VALUE;
 
   public Skew {
@@ -17,6 +18,6 @@ public record Skew(double zipf, boolean oneInAll, long movesEvery) {
   }
 
   public static Skew steady(double zipf) {
-    return new Skew(zipf, false, NEVER);
+    return new Skew(zipf, false, NEVER, false);
   }
 }

@@ -29,6 +29,7 @@ final class TransferGenerator {
   private final long stride;
   private final long shift;
   private final int[] hottest;
+  private final HottestShare hottestShare;
   private final Deadlines deadlines;
 
   /** Fresh even when the seed is not, since the cluster remembers the ids of earlier runs. */
@@ -49,6 +50,7 @@ final class TransferGenerator {
     this.stride = coprimeTo(accounts, random);
     this.shift = random.nextInt(accounts);
     this.hottest = IntStream.range(0, Math.min(HOTTEST, accounts)).map(this::ranked).toArray();
+    this.hottestShare = new HottestShare(cluster, accounts, hottest(), skew.zipf());
   }
 
   static String key(int account) {
@@ -81,7 +83,11 @@ final class TransferGenerator {
       // Both are drawn again: keeping the first would make hot accounts pay more than they get.
       int from = drawAccount(random, number);
       int to = drawAccount(random, number);
-      if (skew.oneInAll()) {
+      if (skew.hottestShare()) {
+        boolean pays = random.nextBoolean();
+        from = pays ? from : hottestShare.drawElsewhere(random);
+        to = pays ? hottestShare.drawElsewhere(random) : to;
+      } else if (skew.oneInAll()) {
         boolean pays = random.nextBoolean();
         from = pays ? moved(hottest(), number) : from;
         to = pays ? to : moved(hottest(), number);
@@ -95,7 +101,7 @@ final class TransferGenerator {
 
   /** Draws as things are at the time of the transfer with this number. */
   int drawAccount(RandomGenerator random, long number) {
-    return moved(ranked(zipf.draw(random)), number);
+    return skew.hottestShare() ? hottestShare.drawThere(random) : moved(ranked(zipf.draw(random)), number);
   }
 
   int hottest() {

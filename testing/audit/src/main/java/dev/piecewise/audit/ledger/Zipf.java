@@ -7,12 +7,12 @@ import java.util.random.RandomGenerator;
  * table, by rejection-inversion (Hörmann and Derflinger, 1996).
  */
 public final class Zipf {
-  private final int ranks;
+  private final long ranks;
   private final double exponent;
   private final double lowestArea;
   private final double highestArea;
 
-  public Zipf(int ranks, double exponent) {
+  public Zipf(long ranks, double exponent) {
     this.ranks = ranks;
     this.exponent = exponent;
     this.lowestArea = area(1.5) - 1;
@@ -20,11 +20,15 @@ public final class Zipf {
   }
 
   public int draw(RandomGenerator random) {
+    return Math.toIntExact(drawLong(random));
+  }
+
+  long drawLong(RandomGenerator random) {
     while (true) {
       double area = random.nextDouble(lowestArea, highestArea);
-      int candidate = Math.clamp(Math.round(inverseOfArea(area)), 1, ranks);
+      long candidate = Math.clamp(Math.round(inverseOfArea(area)), 1, ranks);
       // The curve is convex, so each rank's strip is at least as large as its weight.
-      if (area >= area(candidate + 0.5) - Math.pow(candidate, -exponent)) {
+      if (area >= area(candidate + 0.5) - Math.pow((double) candidate, -exponent)) {
         return candidate - 1;
       }
     }
