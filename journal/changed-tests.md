@@ -864,3 +864,9 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | `BootstrapTest.aFolderOfAnEarlierFoundingIsNeverMixedIn` | The machines' memory of their founding is deleted before the wrong folder is restored. Beside one rival, the node must now log that it waits, where it had to listen for clients | The peers must still refuse the folder by themselves. It now serves less |
 | `BootstrapTest.aForeignFolderDoesNotServeWhileNoOtherNodeHasSeenIt` | The same deletion | Every assertion is kept. Without it, the node exits before the witness is tested |
+
+# A pause that had not begun
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `DefaultSettingsTest.norDoesAPipelineOfIoredis` | After `SIGSTOP`, its script waits until every thread of the node has stopped | The assertions and times are the same. On three crowded cores the old script failed in 4 runs of 25: the node took the `SET` before it stopped, and rightly answered `OK` or `-INDOUBT`. The key was right each time. The new one failed in none of 22 |

@@ -1,5 +1,6 @@
 // Run by DefaultSettingsTest with the ports of two nodes, and the process id of the first.
 const assert = require('node:assert/strict');
+const { readdirSync, readFileSync } = require('node:fs');
 const { setTimeout: sleep } = require('node:timers/promises');
 const Redis = require('ioredis');
 
@@ -14,12 +15,27 @@ async function insist(send) {
   }
 }
 
+// A signal stops nothing until one of the threads has had a processor to take it on.
+async function pause(pid) {
+  process.kill(pid, 'SIGSTOP');
+  const hasStopped = (thread) => {
+    try {
+      return /\) T /.test(readFileSync(`/proc/${pid}/task/${thread}/stat`, 'utf8'));
+    } catch {
+      return false; // The thread has ended, and the next listing lacks it.
+    }
+  };
+  while (!readdirSync(`/proc/${pid}/task`).every(hasStopped)) {
+    await sleep(10);
+  }
+}
+
 async function main([port, otherPort, pid]) {
   const client = new Redis(port, '127.0.0.1');
   const other = new Redis(otherPort, '127.0.0.1');
   await insist(() => client.set('k', 'first'));
 
-  process.kill(pid, 'SIGSTOP');
+  await pause(pid);
   const abandoned = client.pipeline().set('k', 'old').call('TXN', 't', 'SET', 'k', 'old').exec();
   await sleep(3000);
   await insist(() => other.set('k', 'new'));
