@@ -83,7 +83,7 @@ An independent review found four holes by reading, and showed the first three on
 | An empty node of the original took the generation of a recovered copy that dialled it, and as a known peer then superseded the whole original | It takes a generation only from an address that it knows. The check had left empty nodes out of its meeting with a copy. Planted as `empty-node-follows-a-copy` |
 | A backup from before `witness FOLDER` began its generation in the former witness, which no node that was given up reads | `recover` follows the former witness to the present one, and so does each node's reading. A node opens a record only if the witness has stood still, or after a pause |
 | A copy with two of three nodes at new addresses took the witness of an original that was down | `--witness` is needed if most have moved, and not only if all have |
-| An id whose outcome was guessed was marked as uncertain only at the end of the run | It is marked as soon as it is reported. A run that is killed between the guess and its next poll, 50 ms later, still leaves it only in the node's log |
+| An id whose outcome was guessed was marked as uncertain only at the end of the run | It is marked as soon as it is reported. A run that is killed between the guess and its next poll, 50 ms later, still left it only in the node's log, until [the mark came first](uncertain-outcomes.md#the-mark-comes-first) |
 
 ## What was run
 

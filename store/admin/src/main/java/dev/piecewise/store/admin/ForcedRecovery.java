@@ -131,12 +131,12 @@ final class ForcedRecovery {
   }
 
   /**
-   * Waits until the listed transactions, and those whose outcomes were guessed, are on record as
+   * Waits until the listed transactions are on record as
    * uncertain. This comes last, since reconciliation may give their slots to other shards.
    */
-  void awaitUncertainOutcomes(List<String> guessedHex) throws InterruptedException {
+  void awaitUncertainOutcomes() throws InterruptedException {
     losses.ids().forEach(uncertainIds::add);
-    guessedHex.forEach(uncertainIds::add);
+    
     while (!uncertainIds.areConfirmed()) {
       if (Instant.now().isAfter(deadline)) {
         throw new Exit(
@@ -155,11 +155,7 @@ final class ForcedRecovery {
     }
   }
 
-  /** At once, since the next run would not find a transaction that this one has decided. */
-  void markUncertain(String guessedHex) {
-    uncertainIds.add(guessedHex);
-    unlessSilent(() -> uncertainIds.send(survivorsIn(newest())));
-  }
+  
 
   private static void unlessSilent(Runnable step) {
     try {
@@ -527,11 +523,12 @@ final class ForcedRecovery {
       if (!due.isEmpty() && !haveNotedTheirLoss(all)) {
         return;
       } else if (due.isEmpty() || losses.areListed(all)) {
-        uncertainIds.send(all);
-        due.forEach(this::force);
+        if (uncertainIds.send(all)) {
+due.forEach(this::force);
+}
       } else {
         // This may take long, so the shards are looked at again before any is forced.
-        losses.list(all);
+        losses.list(all, unlisted -> uncertainIds.addAndSend(unlisted, all));
         losses.ids().forEach(uncertainIds::add);
       }
     }

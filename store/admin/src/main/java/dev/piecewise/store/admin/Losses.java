@@ -34,6 +34,8 @@ final class Losses {
   /** An empty shard has lost every transaction whose id is still kept, and they may be millions. */
   private static final int MOST_LISTED = 200_000;
 
+  private static final int UNLISTED_AT_A_TIME = 10_000;
+
   /**
    * A transaction that is aborted, or stays applied on only some of its shards.
    *
@@ -138,12 +140,16 @@ final class Losses {
     return listed.containsAll(damagedAmong(groups));
   }
 
-  /** Tells the listener what it has not been told yet, for all damaged shards together. */
-  void list(List<SurvivingReplicas> groups) {
+  /**
+   * Tells the listener what it has not been told yet, for all damaged shards together.
+   *
+   * @param unlisted is given the ids that the list has no room for, some at a time
+   */
+  void list(List<SurvivingReplicas> groups, Consumer<List<String>> unlisted) {
     var kept = new HashMap<Damaged, Kept>();
     damagedAmong(groups).forEach(shard -> kept.put(shard, keptBy(shard)));
     long leastStamp = kept.values().stream().mapToLong(Kept::forgottenBelow).min().orElseThrow();
-    var search = new Search(kept);
+    var search = new Search(kept, unlisted);
     long forgottenBelow = 0;
     var thinned = new HashSet<CollectedRange>();
     for (SurvivingReplicas shard : groups) {
@@ -156,7 +162,8 @@ final class Losses {
                 read(source.get(), leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
       }
     }
-    search.found.keySet().removeAll(search.refused);
+    search.passOnUnlisted();
+search.found.keySet().removeAll(search.refused);
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
     for (Damaged shard : damagedAmong(groups)) {
       long goneBelow =
@@ -180,10 +187,18 @@ final class Losses {
     final SortedMap<AttemptId, Transaction> found = new TreeMap<>();
     final Set<AttemptId> refused = new HashSet<>();
     final Map<Damaged, Kept> kept;
+    final Consumer<List<String>> unlisted;
+    final Set<String> unlistedIds = new HashSet<>();
     boolean tooMany;
 
-    Search(Map<Damaged, Kept> kept) {
+    Search(Map<Damaged, Kept> kept, Consumer<List<String>> unlisted) {
       this.kept = kept;
+      this.unlisted = unlisted;
+    }
+
+    void passOnUnlisted() {
+      unlisted.accept(List.copyOf(unlistedIds));
+      unlistedIds.clear();
     }
 
     void take(int shard, Sign sign) {
@@ -206,6 +221,12 @@ final class Losses {
         return;
       } else if (before == null && found.size() == MOST_LISTED) {
         tooMany = true;
+        if (sign.idHex() != null && !refused.contains(attemptId)) {
+          unlistedIds.add(sign.idHex());
+        }
+        if (unlistedIds.size() == UNLISTED_AT_A_TIME) {
+          passOnUnlisted();
+        }
         return;
       }
       SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();

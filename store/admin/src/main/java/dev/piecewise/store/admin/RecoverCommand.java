@@ -143,7 +143,7 @@ public final class RecoverCommand implements Callable<Integer> {
     if (!reconciliation.done()) {
       throw new Exit(Exit.INCONCLUSIVE, reconciliation.obstacle() + ". Run recover again.");
     }
-    recovery.awaitUncertainOutcomes(reconciliation.guessedIds());
+    recovery.awaitUncertainOutcomes();
     awaitDropOfRemoved(cluster, deadline);
     return Exit.HELD;
   }

@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -46,14 +46,7 @@ final class ShardReconciliation {
    * @param obstacle null if it is done, and otherwise why it stopped
    */
   record Report(boolean done, String obstacle, List<Slots> slots, List<Transaction> transactions) {
-    /** In hexadecimal. */
-    List<String> guessedIds() {
-      return transactions.stream()
-          .filter(Transaction::guessed)
-          .map(Transaction::idHex)
-          .filter(Objects::nonNull)
-          .toList();
-    }
+    
 
     String conclusion() {
       return "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
@@ -106,7 +99,7 @@ final class ShardReconciliation {
       if (answer.isEmpty()) {
         failures++;
       } else {
-        tell(answer.get(), recovery);
+        tell(answer.get());
         waitingFor = answer.get().waitingFor();
         if (answer.get().done()) {
           return report(null);
@@ -124,13 +117,11 @@ final class ShardReconciliation {
   }
 
   /** At once, since this run may be interrupted, and the next would not find what it has mended. */
-  private void tell(ReconciliationReport news, ForcedRecovery recovery) {
+  private void tell(ReconciliationReport news) {
     news.slots().stream().filter(slots::add).forEach(it -> progress.accept(describe(it)));
     for (Transaction transaction : news.transactions()) {
       if (!transaction.equals(transactions.put(transaction.attempt(), transaction))) {
-        if (transaction.guessed() && transaction.idHex() != null) {
-          recovery.markUncertain(transaction.idHex());
-        }
+        
         progress.accept(describe(transaction));
       }
     }

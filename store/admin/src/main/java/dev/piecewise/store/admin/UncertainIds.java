@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.Comparator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -36,27 +37,48 @@ final class UncertainIds {
 
   /**
    * Tells every replica, so that a shard which is yet to be restarted never serves without them.
+   * Returns whether each id is marked, or on the disk of every replica of its shard.
    */
-  void send(List<SurvivingReplicas> groups) {
-    for (SurvivingReplicas shard : groups) {
-      SlotRange slots = shard.group().slots();
-      if (slots != null) {
-        List<String> ids =
-            unconfirmed.keySet().stream()
-                .filter(id -> slots.contains(unconfirmed.get(id)))
-                .toList();
-        ids.stream()
-            .gather(Gatherers.windowFixed(IDS_IN_A_STEP))
-            .forEach(page -> shard.logs().forEach(replica -> send(page, replica)));
-      }
-    }
+  boolean send(List<SurvivingReplicas> groups) {
+    return send(List.copyOf(unconfirmed.keySet()), groups);
   }
 
-  private void send(List<String> ids, ReplicaLog replica) {
+  /** For ids that are too many to keep. Those that a leader marks at once take no more room. */
+  void addAndSend(List<String> ids, List<SurvivingReplicas> groups) {
+    ids.forEach(this::add);
+    send(ids, groups);
+  }
+
+  private boolean send(List<String> ids, List<SurvivingReplicas> groups) {
+    boolean stored = true;
+    for (SurvivingReplicas shard : groups) {
+      SlotRange slots = shard.group().slots();
+      List<List<String>> pages =
+          ids.stream()
+              .filter(unconfirmed::containsKey)
+              .filter(id -> slots != null && slots.contains(unconfirmed.get(id)))
+              .gather(Gatherers.windowFixed(IDS_IN_A_STEP))
+              .toList();
+      List<ReplicaLog> leaderFirst =
+          shard.logs().stream().sorted(Comparator.comparing(it -> !it.leading())).toList();
+      for (List<String> page : pages) {
+        for (ReplicaLog replica : leaderFirst) {
+          stored &= send(page.stream().filter(unconfirmed::containsKey).toList(), replica);
+        }
+      }
+    }
+    return stored;
+  }
+
+  private boolean send(List<String> ids, ReplicaLog replica) {
+    if (ids.isEmpty()) {
+      return true;
+    }
     List<?> step = Stream.concat(Stream.of("UNCERTAIN", replica.group()), ids.stream()).toList();
     MarkedIds marked = nodes.apply(replica.node(), step);
     if (replica.leading()) {
       marked.ids().forEach(unconfirmed::remove);
     }
+    return marked.restStored();
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.AttemptId;
@@ -21,6 +22,9 @@ import java.util.TreeSet;
  * <p>A wrong abort loses a write, which the operator has accepted. A wrong commit would make a
  * write that never happened, such as a credit whose debit was declined. The rule depends only on
  * evidence that deciding leaves unchanged, so a second run decides the remaining holders alike.
+ *
+ * <p>A guess is sent only once its id is on record as uncertain. Deciding destroys the orphan, so a
+ * run that is interrupted in between leaves the next one either the orphan or the mark.
  */
 public final class OrphanResolver {
   /** Why an attempt was decided as it was. */
@@ -53,6 +57,12 @@ public final class OrphanResolver {
 
     /** Whether the decision has been sent. From then on it does not change. */
     boolean decided;
+
+    boolean marked;
+
+    boolean awaitsAnswer() {
+      return !unsearched.isEmpty() || (basis == Basis.GUESS && id.isPresent() && !marked);
+    }
   }
 
   private final SortedMap<AttemptId, Case> cases = new TreeMap<>();
@@ -76,12 +86,22 @@ public final class OrphanResolver {
   void heard(Reconciliation.Evidence evidence, ShardMap topology, Context context) {
     Case found = cases.get(evidence.attempt());
     if (found != null && found.unsearched.remove(evidence.slot())) {
-      if (evidence.id().isPresent()) {
-        found.id = evidence.id();
+      found.id = found.id.or(evidence::id);
+if (evidence.committed()) {
         found.basis = Basis.OUTCOME_RECORD;
         found.unsearched.clear();
       }
       search(topology, context);
+    }
+  }
+
+  void heard(Reconciliation.GuessMarked mark, ShardMap topology, Context context) {
+    for (AttemptId attemptId : open) {
+      Case found = cases.get(attemptId);
+      if (!found.marked && found.id.equals(Optional.of(mark.id()))) {
+        found.marked = true;
+        search(topology, context);
+      }
     }
   }
 
@@ -96,7 +116,7 @@ public final class OrphanResolver {
       Decision decision = decision(attemptId);
       var order =
           new Reconciliation.ForceDecision(
-              attemptId, decision.commits(), decision.basis() == Basis.GUESS);
+              attemptId, decision.commits());
       for (int shard : decision.shards()) {
         topology.rangesOf(shard).forEach(range -> Reconciler.send(range.owner(), order, context));
       }
@@ -126,15 +146,20 @@ public final class OrphanResolver {
     nextToSearch()
         .ifPresent(
             attemptId -> {
-              int slot = cases.get(attemptId).unsearched.first();
+              Case found = cases.get(attemptId);
               var self = context.self(Reconciliation.RECONCILER);
-              var order = new Reconciliation.FindOutcome(attemptId, slot, self);
-              Reconciler.send(topology.ownerOf(slot), order, context);
+              if (found.unsearched.isEmpty()) {
+                var order = new Reconciliation.MarkGuess(found.id.orElseThrow(), self);
+                Reconciler.send(topology.ownerOf(Slots.of(order.id())), order, context);
+              } else {
+                var order = new Reconciliation.FindOutcome(attemptId, found.unsearched.first(), self);
+                Reconciler.send(topology.ownerOf(order.slot()), order, context);
+              }
             });
   }
 
   private Optional<AttemptId> nextToSearch() {
-    return open.stream().filter(it -> !cases.get(it).unsearched.isEmpty()).findFirst();
+    return open.stream().filter(it -> cases.get(it).awaitsAnswer()).findFirst();
   }
 
   private Decision decision(AttemptId attemptId) {

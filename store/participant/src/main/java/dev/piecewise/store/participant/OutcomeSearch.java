@@ -21,6 +21,9 @@ final class OutcomeSearch {
   /** Null unless the table is being asked. Other requests are dropped meanwhile, and resent. */
   private Reconciliation.FindOutcome request;
 
+  /** The attempt's id, if it held keys here when the search began. */
+  private Optional<Bytes> heldId = Optional.empty();
+
   OutcomeSearch(
       long reign, WritePipeline writePipeline, SlotOwnership slotOwnership, int pageRows) {
     this.reign = reign;
@@ -29,9 +32,10 @@ final class OutcomeSearch {
     this.pageRows = pageRows;
   }
 
-  void begin(Reconciliation.FindOutcome order, Context context) {
+  void begin(Reconciliation.FindOutcome order, Optional<Bytes> held, Context context) {
     if (request == null && slotOwnership.owns(order.slot())) {
       request = order;
+heldId = held;
       scanFrom(RowKeys.idsIn(order.slot()).from(), context);
     }
   }
@@ -48,11 +52,12 @@ final class OutcomeSearch {
     }
     // A split may have taken the rows away during the scan.
     if (slotOwnership.owns(request.slot())) {
-      var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id);
+      var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id.or(() -> heldId), id.isPresent());
       writePipeline.sendOnceConfirmed(request.reconciler(), evidence);
     }
     request = null;
-  }
+heldId = Optional.empty();
+}
 
   private void scanFrom(Bytes row, Context context) {
     Bytes end = RowKeys.idsIn(request.slot()).to();

@@ -29,11 +29,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
+
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
- * tells clients where to go. It has no disk of its own.
+ * tells clients where to go. Its own disk has only the {@link ListedIds}.
  */
 public final class Participant implements Machine<Object> {
   /** What a participant serves, the main interface first. */
@@ -85,8 +85,7 @@ public final class Participant implements Machine<Object> {
    */
   private ShardMap map;
 
-  /** Those that an operator has listed, until this replica as the leader has recorded that. */
-  private final Set<Bytes> uncertainIds = new TreeSet<>();
+  private final ListedIds listedIds = new ListedIds();
 
   private int leader = Shard.NO_LEADER;
 
@@ -167,6 +166,18 @@ public final class Participant implements Machine<Object> {
     return shardLeader == null || shardLeader.isAtRest();
   }
 
+  /** Whether every id that it was told to mark as uncertain would outlive a crash. */
+  public boolean hasStoredListedIds() {
+    return listedIds.areDurable();
+  }
+
+  /** Whether it serves, and has yet to commit some marks. */
+  public boolean isMarking() {
+    return shardLeader != null && shardLeader.isMarking();
+  }
+
+  
+
   @Override
   public void receive(Object message, Context context) {
     if (message instanceof Table.Reply reply) {
@@ -191,7 +202,11 @@ public final class Participant implements Machine<Object> {
       return;
     }
     if (message instanceof Reconciliation.MarkUncertain(var ids)) {
-      uncertainIds.addAll(ids);
+      listedIds.add(ids, context);
+      if (shardLeader != null) {
+        shardLeader.markUncertain(ids, context);
+      }
+      return;
     }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
@@ -212,6 +227,8 @@ public final class Participant implements Machine<Object> {
   public void remind(Object reminder, Context context) {
     if (reminder instanceof PreparedTransactions.Suspected(int node)) {
       shardLeader.suspect(node, context);
+} else if (reminder instanceof ListedIds.Stored) {
+ listedIds.stored();
     } else {
       shardLeader.remind((LeaderTimer) reminder, context);
     }
@@ -221,16 +238,18 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
+listedIds.recover(context.disk());
         shardLeader =
             new ShardLeader(
-                shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
+                shard, foundedWith, map, leadership, fetcher, listedIds, participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->
           changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
       case Table.Closing() -> {
         changeLeader(Shard.NO_LEADER, context);
-        context.send(context.self(Table.REPLICA), new Table.Closed());
+        listedIds.erase(context);
+context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
 

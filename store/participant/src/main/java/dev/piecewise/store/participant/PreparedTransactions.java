@@ -168,6 +168,12 @@ final class PreparedTransactions {
         .toList();
   }
 
+  /** The client's id, if the attempt holds keys here and its part claims or names one. */
+  Optional<Bytes> idOf(AttemptId attemptId) {
+    Holder holder = holders.get(attemptId);
+    return holder == null ? Optional.empty() : holder.pendingRequest.subtransaction.claim().map(Subtransaction.IdClaim::id).or(() -> rowCache.idOf(attemptId));
+  }
+
   long oldestStamp() {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }
@@ -243,18 +249,10 @@ final class PreparedTransactions {
     }
   }
 
-  /** A guess marks the id before it frees it, or a resend could apply the other parts again. */
+  
   void force(Reconciliation.ForceDecision order, Context context) {
     context.mark(order.commit() ? "was forced to commit" : "was forced to abort");
-    Holder holder = holders.get(order.attempt());
-    if (holder != null && order.guessed()) {
-      holder
-          .pendingRequest
-          .subtransaction
-          .within(slotOwnership.heldSlots())
-          .flatMap(Subtransaction::claim)
-          .ifPresent(claim -> keyspace.markUncertain(claim.id()));
-    }
+    
     decide(order.attempt(), order.commit(), context);
   }
 
@@ -380,11 +378,7 @@ final class PreparedTransactions {
     return new Reconciliation.Orphan(
         pendingRequest.attemptId,
         pendingRequest.slots,
-        pendingRequest
-            .subtransaction
-            .claim()
-            .map(Subtransaction.IdClaim::id)
-            .or(() -> rowCache.idOf(pendingRequest.attemptId)),
+        idOf(pendingRequest.attemptId),
         pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
         rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
             || holder.peerVotes.containsValue(VoteKind.DECLINED));

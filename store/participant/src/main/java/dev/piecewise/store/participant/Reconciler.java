@@ -88,7 +88,8 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
     switch (input) {
       case Reconciliation.Poll(ShardMap latest) -> poll(latest, context);
       case Reconciliation.Evidence evidence -> orphans.heard(evidence, topology, context);
-      case State state -> {
+      case Reconciliation.GuessMarked mark -> orphans.heard(mark, topology, context);
+ case State state -> {
         if (state.round() == round
             && states.putIfAbsent(state.shard(), state) == null
             && states.size() == topology.ranges().size()) {

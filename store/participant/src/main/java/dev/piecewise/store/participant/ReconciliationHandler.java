@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.BrokenPromise;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import java.util.List;
@@ -59,10 +60,17 @@ final class ReconciliationHandler {
       case Reconciliation.HandOver(var range) -> splitSender.handOver(range, context);
       case Reconciliation.Adopt(var slots) -> splitChildRecovery.begin(slots, context);
       case Reconciliation.NoteLoss(long name) -> keyspace.noteLoss(name, forcedAt);
-      case Reconciliation.FindOutcome find -> outcomeSearch.begin(find, context);
+      case Reconciliation.FindOutcome find -> search(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
-      case Reconciliation.MarkUncertain(var ids) -> uncertainOutcomes.add(ids);
+      case Reconciliation.MarkGuess guess -> uncertainOutcomes.add(guess);
+      case Reconciliation.MarkUncertain _ -> throw new BrokenPromise("the replica takes this order");
     }
+  }
+
+  /** The seal keeps a late part from bringing an id that the search has missed. */
+  private void search(Reconciliation.FindOutcome order, Context context) {
+    voteGarbageCollector.restoreSeal(order.attempt().stamp() + 1, context);
+    outcomeSearch.begin(order, preparedTransactions.idOf(order.attempt()), context);
   }
 
   private void inspect(Reconciliation.Inspect order, Context context) {

@@ -17,7 +17,7 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
-import java.util.Collection;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +70,7 @@ final class ShardLeader {
       ShardMap map,
       Table.BecameLeader leadership,
       String fetcher,
-      Collection<Bytes> uncertainIds,
+      ListedIds listedIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
     long reign = leadership.reign();
@@ -118,7 +118,7 @@ final class ShardLeader {
             participantSettings);
     uncertainOutcomes =
         new UncertainOutcomes(
-            writePipeline, slotOwnership, rowCache, keyspace, uncertainIds, pageRows);
+            writePipeline, slotOwnership, rowCache, keyspace, listedIds, pageRows);
     prepareHandler =
         new PrepareHandler(
             writePipeline,
@@ -412,6 +412,17 @@ final class ShardLeader {
     moveOn(context);
   }
 
+  void markUncertain(List<Bytes> ids, Context context) {
+    uncertainOutcomes.add(ids);
+    if (isServing()) {
+      moveOn(context);
+    }
+  }
+
+  boolean isMarking() {
+    return isServing() && !uncertainOutcomes.isIdle();
+  }
+
   void take(ClockPoll.Reading reading, Context context) {
     clocks.heard(reading);
     aging.ifPresent(it -> it.sweepIfDue(context));
@@ -429,7 +440,7 @@ final class ShardLeader {
     deferredVoteReplies.written(number, context);
     rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
-    uncertainOutcomes.written(number);
+    uncertainOutcomes.written(number, context);
     moveHandler.written(number, context);
     moveOn(context);
   }

@@ -1,19 +1,22 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Ref;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.util.ArrayList;
-import java.util.Collection;
+
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 
 /**
- * Carries out {@link Reconciliation.MarkUncertain} on a leader, a page of ids at a time. Until an
+ * Carries out {@link Reconciliation.MarkUncertain} and {@link Reconciliation.MarkGuess} on a leader, a page of ids at a time. Until an
  * id's new outcome is committed, nothing may claim it or look it up.
  */
 final class UncertainOutcomes {
@@ -26,10 +29,13 @@ final class UncertainOutcomes {
   private final int pageRows;
 
   /** The replica's own set, which outlives this leadership. */
-  private final Collection<Bytes> unrecorded;
+  private final ListedIds unrecorded;
 
   /** Those of them that this leader has yet to look at. */
   private final NavigableSet<Bytes> queued;
+
+  /** Who waits to hear that a queued id is marked. */
+  private final Map<Bytes, Ref<Reconciliation.Input>> askers = new TreeMap<>();
 
   /** Null unless a page is being loaded or written. */
   private List<Bytes> page;
@@ -41,7 +47,7 @@ final class UncertainOutcomes {
       SlotOwnership slotOwnership,
       RowCache rowCache,
       Keyspace keyspace,
-      Collection<Bytes> unrecorded,
+      ListedIds unrecorded,
       int pageRows) {
     this.writePipeline = writePipeline;
     this.slotOwnership = slotOwnership;
@@ -49,11 +55,20 @@ final class UncertainOutcomes {
     this.keyspace = keyspace;
     this.unrecorded = unrecorded;
     this.pageRows = pageRows;
-    queued = new TreeSet<>(unrecorded);
+    queued = new TreeSet<>(unrecorded.all());
   }
 
   void add(List<Bytes> ids) {
     queued.addAll(ids);
+  }
+
+  void add(Reconciliation.MarkGuess guess) {
+    queued.add(guess.id());
+    askers.put(guess.id(), guess.reconciler());
+  }
+
+  boolean isIdle() {
+    return page == null && queued.isEmpty();
   }
 
   boolean holdsBack(Subtransaction subtransaction) {
@@ -75,6 +90,12 @@ final class UncertainOutcomes {
 
   /** An id that a split has taken away is left to the operator's next order. */
   void mark(RowTask.Marking marking, Context context) {
+    for (Bytes id : page) {
+      Ref<Reconciliation.Input> asker = askers.remove(id);
+      if (asker != null && slotOwnership.owns(Slots.of(id))) {
+        writePipeline.sendOnceDurable(asker, new Reconciliation.GuessMarked(id));
+      }
+    }
     page.removeIf(id -> !slotOwnership.owns(Slots.of(id)));
     page.forEach(keyspace::markUncertain);
     rowCache.leave(marking);
@@ -87,9 +108,9 @@ final class UncertainOutcomes {
     writePipeline.flush(context);
   }
 
-  void written(long number) {
+  void written(long number, Context context) {
     if (number >= awaitedWrite) {
-      page.forEach(unrecorded::remove);
+      unrecorded.remove(page, context);
       page = null;
       awaitedWrite = NO_WRITE;
     }

@@ -82,6 +82,42 @@ class ReconciliationTest {
     assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
   }
 
+  /** The id's shard is empty again, the second holds the attempt, and the third has applied it. */
+  @Test
+  void aGuessMarksAnIdOnAnotherShardThoughTheOperatorStopsAtOnce() {
+    found(3, Map.of());
+    transactAndRollBack(List.of(claim(), add(1), add(2)), 1);
+    // The empty shard's refusal would decide the attempt without a guess.
+store.simulation.cutLinks.add(Set.of(0, 1));
+rollBack(0, Map.of());
+    Reconciler reconciler = addReconciler();
+
+    for (int poll = 0; poll < 100 && reconciler.progress().decisions().isEmpty(); poll++) {
+      outside().send(RECONCILER, new Reconciliation.Poll(topology));
+      store.simulation.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(reconciler.progress().decisions())
+        .extracting(Decision::basis)
+        .containsExactly(Basis.GUESS);
+    assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
+  }
+
+  @Test
+  void aListedIdOutlivesARestartOfTheReplicaThatWasTold() {
+    found(3, Map.of());
+    outside().send(Shard.at(0, 0).as(Table.CLIENT), new Table.BecameFollower(Table.NO_LEADER));
+    pass(1);
+    outside()
+        .send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEYS.getFirst())));
+
+    rollBack(0, Map.of());
+
+    assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));
+    assertThat(store.simulation.contextOf(Shard.at(0, 0)).disk().scan(Bytes.EMPTY, Table.END, 1))
+        .isEmpty();
+  }
+
   @Test
   void aReplicaThatComesToLeadRecordsAListedIdBeforeItServesIt() {
     found(3, Map.of());
@@ -112,7 +148,7 @@ class ReconciliationTest {
     outside()
         .send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEYS.getFirst())));
     pass(1);
-    outside().send(Reconciliation.at(0, 0), new Reconciliation.ForceDecision(held, true, false));
+    outside().send(Reconciliation.at(0, 0), new Reconciliation.ForceDecision(held, true));
     pass(1);
 
     assertThat(store.run(claim())).isEqualTo(new Vote.Known(RecordedOutcome.uncertain()));

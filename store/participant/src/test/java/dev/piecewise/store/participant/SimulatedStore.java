@@ -249,11 +249,15 @@ final class SimulatedStore implements Machine<Object> {
 
   private void ask(AttemptId attemptId, Try current, Subtransaction subtransaction) {
     List<Integer> slots = current.parts().stream().map(Subtransaction::slot).toList();
-    send(
-        subtransaction.slot(),
-        current.age() == null
+    Optional<Bytes> id =
+        current.parts().stream()
+            .filter(other -> !other.equals(subtransaction))
+            .flatMap(other -> other.claim().stream())
+            .map(Subtransaction.IdClaim::id)
+            .findFirst();
+    send(subtransaction.slot(), current.age() == null
             ? new Shard.Read(attemptId, subtransaction, SELF)
-            : new Shard.Prepare(attemptId, current.age(), slots, subtransaction, SELF));
+            : new Shard.Prepare(attemptId, current.age(), slots, subtransaction, SELF, id));
   }
 
   private Consumer<List<Vote>> timed(Consumer<List<Vote>> answer) {

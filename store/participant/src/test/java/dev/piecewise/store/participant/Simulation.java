@@ -1,5 +1,10 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
@@ -33,7 +38,8 @@ final class Simulation {
       new PriorityQueue<>(
           Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
   private final Map<Ref<?>, Host> hosts = new HashMap<>();
-  private final Map<String, Long> marks = new HashMap<>();
+  private final Map<Ref<?>, SortedMap<Bytes, Object>> disks = new HashMap<>();
+private final Map<String, Long> marks = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMicros;
   private long scheduled;
@@ -112,6 +118,34 @@ final class Simulation {
       event.action().run();
     }
     nowMicros = end;
+  }
+
+  private record InstantDisk(SortedMap<Bytes, Object> rows, Consumer<Object> synced) implements Disk {
+    @Override
+    public Object get(Bytes key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public List<Row> scan(Bytes from, Bytes to, int limit) {
+      return rows.subMap(from, to).entrySet().stream().limit(limit).map(it -> new Row(it.getKey(), it.getValue())).toList();
+    }
+
+    @Override
+    public void write(List<? extends Change> changes) {
+      for (Change change : changes) {
+        switch (change) {
+          case Put(Bytes key, Object value) -> rows.put(key, value);
+          case Delete(Bytes key) -> rows.remove(key);
+          case DeleteRange(Bytes from, Bytes to) -> rows.subMap(from, to).clear();
+        }
+      }
+    }
+
+    @Override
+    public void sync(Object reminder) {
+      synced.accept(reminder);
+    }
   }
 
   private final class Host implements Context {
@@ -231,7 +265,9 @@ final class Simulation {
 
     @Override
     public Disk disk() {
-      throw new UnsupportedOperationException();
+      return new InstantDisk(
+          disks.computeIfAbsent(address, _ -> new TreeMap<>()),
+          reminder -> after(HOP_MICROS, () -> machine.remind(reminder, this)));
     }
   }
 }

@@ -29,6 +29,7 @@ class LossesTest {
   private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
+private final List<String> unlisted = new ArrayList<>();
 
   @Test
   void whatTwoDamagedShardsAwaitOfEachOtherIsListed() {
@@ -97,6 +98,19 @@ class LossesTest {
         .containsExactly("1970-01-01T00:01:00Z", null);
   }
 
+  @Test
+  void theIdsThatTheListHasNoRoomForAreStillPassedOn() {
+    for (int number = 0; number < 215_000; number++) {
+      String id = Integer.toString(number);
+      signs.getFirst().add(new Sign(new AttemptId(5, 0, number), Kind.OUTCOME, List.of(0, 10), id, id, List.of()));
+    }
+
+    list();
+
+    assertThat(atRisk).hasSize(200_000);
+    assertThat(unlisted).hasSize(15_000).contains("200000", "214999");
+  }
+
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {
     signs
         .get(shard)
@@ -127,8 +141,8 @@ class LossesTest {
             });
     List<SurvivingReplicas> shards = IntStream.range(0, 3).mapToObj(LossesTest::survivor).toList();
     assertThat(losses.areListed(shards)).isFalse();
-    losses.list(shards);
-    losses.list(shards);
+    losses.list(shards, unlisted::addAll);
+losses.list(shards, _ -> {});
     assertThat(losses.areListed(shards)).isTrue();
   }
 

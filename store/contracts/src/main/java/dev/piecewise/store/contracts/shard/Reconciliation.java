@@ -56,18 +56,18 @@ public final class Reconciliation {
   /** Looks for an id in this slot whose outcome the attempt wrote. Answered by {@link Evidence}. */
   public record FindOutcome(AttemptId attempt, int slot, Ref<Input> reconciler) implements Order {}
 
+  /** Decides an {@link Orphan}. */
+  public record ForceDecision(AttemptId attempt, boolean commit) implements Order {}
+
   /**
-   * Decides an {@link Orphan}.
-   *
-   * @param guessed whether it is an abort of what may have committed elsewhere. An id that the
-   *     attempt holds then becomes uncertain
+   * Marks the id of an {@link Orphan} as uncertain, before its outcome is guessed. Answered by {@link
+   * GuessMarked}, once the mark is committed.
    */
-  public record ForceDecision(AttemptId attempt, boolean commit, boolean guessed)
-      implements Order {}
+  public record MarkGuess(Bytes id, Ref<Input> reconciler) implements Order {}
 
   /**
    * Gives these ids the outcome {@link RecordedOutcome#UNCERTAIN}, in place of any other and for
-   * good. A replica that does not lead keeps the order in memory, and if it comes to lead, serves
+   * good. Each replica keeps the order on its own disk, and if it comes to lead, serves
    * none of the ids before it has obeyed. It is not answered: the table shows when it is done.
    */
   public record MarkUncertain(List<Bytes> ids) implements Order {
@@ -139,6 +139,13 @@ public final class Reconciliation {
     }
   }
 
-  /** The id whose outcome the attempt wrote, which proves that it committed; or none. */
-  public record Evidence(AttemptId attempt, int slot, Optional<Bytes> id) implements Input {}
+  /**
+   * The attempt's id, if the shard has its outcome, or still holds the attempt and knows the id.
+   *
+   * @param committed whether it has the outcome, which proves that the attempt committed
+   */
+  public record Evidence(AttemptId attempt, int slot, Optional<Bytes> id, boolean committed) implements Input {}
+
+  /** The id's outcome is on record as uncertain. */
+  public record GuessMarked(Bytes id) implements Input {}
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant.checks;
 
+import dev.piecewise.store.participant.OrphanResolver;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -120,6 +121,13 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   boolean markedIdsStayUncertain() {
     return marked.stream().allMatch(this::isUncertain);
+  }
+
+  boolean guessedIdsAreUncertain() {
+    return progress().decisions().stream()
+        .filter(decision -> decision.basis() == OrphanResolver.Basis.GUESS)
+        .flatMap(decision -> decision.id().stream())
+        .allMatch(this::isUncertain);
   }
 
   private boolean isUncertain(Bytes id) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.proof.load;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
@@ -213,7 +214,7 @@ final class Processors {
 
     @Override
     public Disk disk() {
-      throw new AssertionError("nothing here has a disk");
+      return new EmptyDisk();
     }
 
     @Override
@@ -229,6 +230,28 @@ final class Processors {
     @Override
     public <M> Ref<M> create(Interface<M> face) {
       throw new AssertionError("nothing here creates");
+    }
+  }
+
+  private record EmptyDisk() implements Disk {
+    @Override
+    public Object get(Bytes key) {
+      return null;
+    }
+
+    @Override
+    public List<Row> scan(Bytes from, Bytes to, int limit) {
+      return List.of();
+    }
+
+    @Override
+    public void write(List<? extends Change> changes) {
+      throw new AssertionError("nothing here writes to a disk");
+    }
+
+    @Override
+    public void sync(Object reminder) {
+      throw new AssertionError("nothing here writes to a disk");
     }
   }
 }

@@ -144,7 +144,7 @@ public final class NodeWiring {
                 .storing(StorageKind.ROCKS_DB)
                 .placedWith("shard"),
             MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
-                .drawingOn(Map.of(Participant.MEMORY, memory.shards))
+                .drawingOn(Map.of(Participant.MEMORY, memory.shards)).storing(StorageKind.SHARED_LOG)
                 .placedWith("shard"),
             MachineBinding.of(RecoveryPointFetcher.blueprint()),
             MachineBinding.of(Coordinator.blueprint(map, coordinator))

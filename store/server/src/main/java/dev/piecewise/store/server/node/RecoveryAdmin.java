@@ -1,5 +1,8 @@
 package dev.piecewise.store.server.node;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.time.Duration;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.Node;
@@ -57,6 +60,9 @@ record RecoveryAdmin(Node node, Topology founding) {
 
   /** A forced restart adds to this number, and must not overflow. */
   private static final long HIGHEST = 1L << 62;
+
+  private static final int LOOKS = 100;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(2);
 
   /**
    * Blocks until the node's machines have answered.
@@ -159,26 +165,40 @@ record RecoveryAdmin(Node node, Topology founding) {
     return noted;
   }
 
-  /** Likewise, the answer shows what earlier orders have done. */
+  /** Gives the replica a moment to obey. If it takes longer, a later answer shows that it has. */
   private MarkedIds markUncertain(int shard, List<String> hexIds) {
     var address = Reconciliation.at(node.id(), shard);
     List<Bytes> ids = hexIds.stream().map(hex -> Bytes.wrap(HexFormat.of().parseHex(hex))).toList();
-    Map<Boolean, List<Bytes>> marked =
-        node.inspectDisk(
-                address.as(Table.REPLICA),
-                TableReplica.class,
-                (_, disk) ->
-                    ids.stream()
-                        .collect(
-                            Collectors.partitioningBy(
-                                id ->
-                                    disk.get(RowKeys.id(id)) instanceof ShardRow.OutcomeRecord row
-                                        && row.outcome().isUncertain())))
-            .join();
-    if (!marked.get(false).isEmpty()) {
-      node.send(address, new Reconciliation.MarkUncertain(marked.get(false)));
+    List<Bytes> unmarked = byMark(shard, ids).get(false);
+    if (!unmarked.isEmpty()) {
+      node.send(address, new Reconciliation.MarkUncertain(unmarked));
     }
-    return new MarkedIds(marked.get(true).stream().map(MarkedIds::hexOf).toList());
+    for (int look = 0;
+        look < LOOKS && !holds(shard, it -> it.hasStoredListedIds() && !it.isMarking());
+        look++) {
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+    return new MarkedIds(
+        byMark(shard, ids).get(true).stream().map(MarkedIds::hexOf).toList(),
+        holds(shard, Participant::hasStoredListedIds));
+  }
+
+  private boolean holds(int shard, Predicate<Participant> condition) {
+    return node.inspect(Shard.at(node.id(), shard), Participant.class, condition::test).join();
+  }
+
+  private Map<Boolean, List<Bytes>> byMark(int shard, List<Bytes> ids) {
+    return node.inspectDisk(
+            Table.REPLICA.at(node.id(), ReplicaGroup.nameOf(shard)),
+            TableReplica.class,
+            (_, disk) ->
+                ids.stream()
+                    .collect(
+                        Collectors.partitioningBy(
+                            id ->
+                                disk.get(RowKeys.id(id)) instanceof ShardRow.OutcomeRecord row
+                                    && row.outcome().isUncertain())))
+        .join();
   }
 
   private AttemptEvidenceReader readerFor(List<String> words) {
