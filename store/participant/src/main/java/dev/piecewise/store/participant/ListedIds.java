@@ -9,8 +9,8 @@ import java.util.TreeSet;
 
 /**
  * The ids that an operator has listed as uncertain, until this replica, as the leader, has put that
- * on record. They are on the replica's own disk, because a shard that is yet to be forced has no log
- * to write to, and no later {@code recover} could list them again.
+ * on record. They are on the replica's own disk, because a shard that is yet to be forced has no
+ * log to write to, and no later {@code recover} could list them again.
  */
 final class ListedIds {
   /** Reminds that some ids are durable. */
@@ -23,7 +23,7 @@ final class ListedIds {
   private int syncsAwaited;
 
   /** Adds those of earlier incarnations. Only a leader needs them. */
-void recover(Disk disk) {
+  void recover(Disk disk) {
     disk.scan(FROM, TO, Integer.MAX_VALUE)
         .forEach(row -> ids.add(row.key().slice(FROM.length(), row.key().length())));
   }

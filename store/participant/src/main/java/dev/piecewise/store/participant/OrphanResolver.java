@@ -1,8 +1,8 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Reconciliation.Orphan;
@@ -87,7 +87,7 @@ public final class OrphanResolver {
     Case found = cases.get(evidence.attempt());
     if (found != null && found.unsearched.remove(evidence.slot())) {
       found.id = found.id.or(evidence::id);
-if (evidence.committed()) {
+      if (evidence.committed()) {
         found.basis = Basis.OUTCOME_RECORD;
         found.unsearched.clear();
       }
@@ -114,9 +114,7 @@ if (evidence.committed()) {
     for (AttemptId attemptId : open) {
       cases.get(attemptId).decided = true;
       Decision decision = decision(attemptId);
-      var order =
-          new Reconciliation.ForceDecision(
-              attemptId, decision.commits());
+      var order = new Reconciliation.ForceDecision(attemptId, decision.commits());
       for (int shard : decision.shards()) {
         topology.rangesOf(shard).forEach(range -> Reconciler.send(range.owner(), order, context));
       }
@@ -152,7 +150,8 @@ if (evidence.committed()) {
                 var order = new Reconciliation.MarkGuess(found.id.orElseThrow(), self);
                 Reconciler.send(topology.ownerOf(Slots.of(order.id())), order, context);
               } else {
-                var order = new Reconciliation.FindOutcome(attemptId, found.unsearched.first(), self);
+                var order =
+                    new Reconciliation.FindOutcome(attemptId, found.unsearched.first(), self);
                 Reconciler.send(topology.ownerOf(order.slot()), order, context);
               }
             });

@@ -35,7 +35,7 @@ final class OutcomeSearch {
   void begin(Reconciliation.FindOutcome order, Optional<Bytes> held, Context context) {
     if (request == null && slotOwnership.owns(order.slot())) {
       request = order;
-heldId = held;
+      heldId = held;
       scanFrom(RowKeys.idsIn(order.slot()).from(), context);
     }
   }
@@ -52,12 +52,14 @@ heldId = held;
     }
     // A split may have taken the rows away during the scan.
     if (slotOwnership.owns(request.slot())) {
-      var evidence = new Reconciliation.Evidence(request.attempt(), request.slot(), id.or(() -> heldId), id.isPresent());
+      var evidence =
+          new Reconciliation.Evidence(
+              request.attempt(), request.slot(), id.or(() -> heldId), id.isPresent());
       writePipeline.sendOnceConfirmed(request.reconciler(), evidence);
     }
     request = null;
-heldId = Optional.empty();
-}
+    heldId = Optional.empty();
+  }
 
   private void scanFrom(Bytes row, Context context) {
     Bytes end = RowKeys.idsIn(request.slot()).to();

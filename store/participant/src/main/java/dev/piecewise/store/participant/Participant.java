@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
  * tells clients where to go. Its own disk has only the {@link ListedIds}.
@@ -182,8 +181,6 @@ public final class Participant implements Machine<Object> {
     return shardLeader != null && shardLeader.isMarking();
   }
 
-  
-
   @Override
   public void receive(Object message, Context context) {
     if (message instanceof Table.Reply reply) {
@@ -233,8 +230,8 @@ public final class Participant implements Machine<Object> {
   public void remind(Object reminder, Context context) {
     if (reminder instanceof PreparedTransactions.Suspected(int node)) {
       shardLeader.suspect(node, context);
-} else if (reminder instanceof ListedIds.Stored) {
- listedIds.stored();
+    } else if (reminder instanceof ListedIds.Stored) {
+      listedIds.stored();
     } else {
       shardLeader.remind((LeaderTimer) reminder, context);
     }
@@ -244,7 +241,7 @@ public final class Participant implements Machine<Object> {
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
-listedIds.recover(context.disk());
+        listedIds.recover(context.disk());
         shardLeader =
             new ShardLeader(
                 shard, foundedWith, map, leadership, fetcher, listedIds, participantSettings);
@@ -255,7 +252,7 @@ listedIds.recover(context.disk());
       case Table.Closing() -> {
         changeLeader(Shard.NO_LEADER, context);
         listedIds.erase(context);
-context.send(context.self(Table.REPLICA), new Table.Closed());
+        context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
@@ -171,7 +172,14 @@ final class PreparedTransactions {
   /** The client's id, if the attempt holds keys here and its part claims or names one. */
   Optional<Bytes> idOf(AttemptId attemptId) {
     Holder holder = holders.get(attemptId);
-    return holder == null ? Optional.empty() : holder.pendingRequest.subtransaction.claim().map(Subtransaction.IdClaim::id).or(() -> rowCache.idOf(attemptId));
+    return holder == null
+        ? Optional.empty()
+        : holder
+            .pendingRequest
+            .subtransaction
+            .claim()
+            .map(Subtransaction.IdClaim::id)
+            .or(() -> rowCache.idOf(attemptId));
   }
 
   long oldestStamp() {
@@ -249,10 +257,9 @@ final class PreparedTransactions {
     }
   }
 
-  
   void force(Reconciliation.ForceDecision order, Context context) {
     context.mark(order.commit() ? "was forced to commit" : "was forced to abort");
-    
+
     decide(order.attempt(), order.commit(), context);
   }
 

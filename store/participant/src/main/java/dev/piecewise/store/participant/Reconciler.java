@@ -89,7 +89,7 @@ public final class Reconciler implements Machine<Reconciliation.Input> {
       case Reconciliation.Poll(ShardMap latest) -> poll(latest, context);
       case Reconciliation.Evidence evidence -> orphans.heard(evidence, topology, context);
       case Reconciliation.GuessMarked mark -> orphans.heard(mark, topology, context);
- case State state -> {
+      case State state -> {
         if (state.round() == round
             && states.putIfAbsent(state.shard(), state) == null
             && states.size() == topology.ranges().size()) {

@@ -63,7 +63,8 @@ final class ReconciliationHandler {
       case Reconciliation.FindOutcome find -> search(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
       case Reconciliation.MarkGuess guess -> uncertainOutcomes.add(guess);
-      case Reconciliation.MarkUncertain _ -> throw new BrokenPromise("the replica takes this order");
+      case Reconciliation.MarkUncertain _ ->
+          throw new BrokenPromise("the replica takes this order");
     }
   }
 

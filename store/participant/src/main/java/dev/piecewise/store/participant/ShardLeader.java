@@ -17,7 +17,6 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

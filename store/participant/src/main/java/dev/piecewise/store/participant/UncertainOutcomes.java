@@ -1,23 +1,23 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.machine.Ref;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import java.util.ArrayList;
-
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Carries out {@link Reconciliation.MarkUncertain} and {@link Reconciliation.MarkGuess} on a leader, a page of ids at a time. Until an
- * id's new outcome is committed, nothing may claim it or look it up.
+ * Carries out {@link Reconciliation.MarkUncertain} and {@link Reconciliation.MarkGuess} on a
+ * leader, a page of ids at a time. Until an id's new outcome is committed, nothing may claim it or
+ * look it up.
  */
 final class UncertainOutcomes {
   private static final long NO_WRITE = Long.MAX_VALUE;

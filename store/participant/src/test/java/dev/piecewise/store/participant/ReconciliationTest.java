@@ -88,8 +88,8 @@ class ReconciliationTest {
     found(3, Map.of());
     transactAndRollBack(List.of(claim(), add(1), add(2)), 1);
     // The empty shard's refusal would decide the attempt without a guess.
-store.simulation.cutLinks.add(Set.of(0, 1));
-rollBack(0, Map.of());
+    store.simulation.cutLinks.add(Set.of(0, 1));
+    rollBack(0, Map.of());
     Reconciler reconciler = addReconciler();
 
     for (int poll = 0; poll < 100 && reconciler.progress().decisions().isEmpty(); poll++) {

@@ -255,7 +255,9 @@ final class SimulatedStore implements Machine<Object> {
             .flatMap(other -> other.claim().stream())
             .map(Subtransaction.IdClaim::id)
             .findFirst();
-    send(subtransaction.slot(), current.age() == null
+    send(
+        subtransaction.slot(),
+        current.age() == null
             ? new Shard.Read(attemptId, subtransaction, SELF)
             : new Shard.Prepare(attemptId, current.age(), slots, subtransaction, SELF, id));
   }

@@ -1,10 +1,6 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
@@ -15,11 +11,15 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Runs machines in virtual time, on infinitely fast processors. The checker says what can happen;
@@ -39,7 +39,7 @@ final class Simulation {
           Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
   private final Map<Ref<?>, Host> hosts = new HashMap<>();
   private final Map<Ref<?>, SortedMap<Bytes, Object>> disks = new HashMap<>();
-private final Map<String, Long> marks = new HashMap<>();
+  private final Map<String, Long> marks = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMicros;
   private long scheduled;
@@ -120,7 +120,8 @@ private final Map<String, Long> marks = new HashMap<>();
     nowMicros = end;
   }
 
-  private record InstantDisk(SortedMap<Bytes, Object> rows, Consumer<Object> synced) implements Disk {
+  private record InstantDisk(SortedMap<Bytes, Object> rows, Consumer<Object> synced)
+      implements Disk {
     @Override
     public Object get(Bytes key) {
       return rows.get(key);
@@ -128,7 +129,10 @@ private final Map<String, Long> marks = new HashMap<>();
 
     @Override
     public List<Row> scan(Bytes from, Bytes to, int limit) {
-      return rows.subMap(from, to).entrySet().stream().limit(limit).map(it -> new Row(it.getKey(), it.getValue())).toList();
+      return rows.subMap(from, to).entrySet().stream()
+          .limit(limit)
+          .map(it -> new Row(it.getKey(), it.getValue()))
+          .toList();
     }
 
     @Override

@@ -60,15 +60,15 @@ public final class Reconciliation {
   public record ForceDecision(AttemptId attempt, boolean commit) implements Order {}
 
   /**
-   * Marks the id of an {@link Orphan} as uncertain, before its outcome is guessed. Answered by {@link
-   * GuessMarked}, once the mark is committed.
+   * Marks the id of an {@link Orphan} as uncertain, before its outcome is guessed. Answered by
+   * {@link GuessMarked}, once the mark is committed.
    */
   public record MarkGuess(Bytes id, Ref<Input> reconciler) implements Order {}
 
   /**
    * Gives these ids the outcome {@link RecordedOutcome#UNCERTAIN}, in place of any other and for
-   * good. Each replica keeps the order on its own disk, and if it comes to lead, serves
-   * none of the ids before it has obeyed. It is not answered: the table shows when it is done.
+   * good. Each replica keeps the order on its own disk, and if it comes to lead, serves none of the
+   * ids before it has obeyed. It is not answered: the table shows when it is done.
    */
   public record MarkUncertain(List<Bytes> ids) implements Order {
     public MarkUncertain {
@@ -144,7 +144,8 @@ public final class Reconciliation {
    *
    * @param committed whether it has the outcome, which proves that the attempt committed
    */
-  public record Evidence(AttemptId attempt, int slot, Optional<Bytes> id, boolean committed) implements Input {}
+  public record Evidence(AttemptId attempt, int slot, Optional<Bytes> id, boolean committed)
+      implements Input {}
 
   /** The id's outcome is on record as uncertain. */
   public record GuessMarked(Bytes id) implements Input {}

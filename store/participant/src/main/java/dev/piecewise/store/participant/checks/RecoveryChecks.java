@@ -45,8 +45,10 @@ final class RecoveryChecks {
 
   private static Check orphans() {
     return recovering("orphans", Loss.AFTER_VOTES_ARE_FORGOTTEN, 3, ShardWorkloads.PAYMENTS)
-        .invariant("no outcome is guessed before its id is marked", view -> world(view).guessedIdsAreUncertain())
-.reachesMark("was forced to commit", "was forced to abort", "restored a seal")
+        .invariant(
+            "no outcome is guessed before its id is marked",
+            view -> world(view).guessedIdsAreUncertain())
+        .reachesMark("was forced to commit", "was forced to abort", "restored a seal")
         .search(Search.deep(BOUNDS, 300, 600));
   }
 

@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant.checks;
 
-import dev.piecewise.store.participant.OrphanResolver;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -16,6 +15,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.OrphanResolver;
 import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
