@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +26,13 @@ public final class WitnessCommand implements Callable<Integer> {
           "An unused folder outside every node's disk, such as one on a file share. With none, a"
               + " restart of all nodes waits for resume.")
   private String given;
+
+  @Option(
+      names = "--forget-former",
+      description =
+          "Your word that every earlier witness is erased or gone for good. The cluster stops"
+              + " trying to tell them of this one, which may be the present one.")
+  private boolean forgetsFormer;
 
   @Mixin private ChangeOptions change;
 
@@ -47,7 +55,7 @@ public final class WitnessCommand implements Callable<Integer> {
       requireNone(requests.askAll(nodes, _ -> List.of("CHECK", location)));
     }
     return change.make(
-        List.of("WITNESS", location),
+        forgetsFormer ? List.of("WITNESS", location, "FORGET") : List.of("WITNESS", location),
         _ ->
             folder
                 .map(it -> "The witness is " + it + ".")
