@@ -131,12 +131,12 @@ final class ForcedRecovery {
   }
 
   /**
-   * Waits until the listed transactions are on record as
-   * uncertain. This comes last, since reconciliation may give their slots to other shards.
+   * Waits until the listed transactions are on record as uncertain. This comes last, since
+   * reconciliation may give their slots to other shards.
    */
   void awaitUncertainOutcomes() throws InterruptedException {
     losses.ids().forEach(uncertainIds::add);
-    
+
     while (!uncertainIds.areConfirmed()) {
       if (Instant.now().isAfter(deadline)) {
         throw new Exit(
@@ -154,8 +154,6 @@ final class ForcedRecovery {
       }
     }
   }
-
-  
 
   private static void unlessSilent(Runnable step) {
     try {
@@ -525,8 +523,8 @@ final class ForcedRecovery {
         return;
       } else if (due.isEmpty() || losses.areListed(all)) {
         if (uncertainIds.send(all)) {
-due.forEach(this::force);
-}
+          due.forEach(this::force);
+        }
       } else {
         // This may take long, so the shards are looked at again before any is forced.
         losses.list(all, unlisted -> uncertainIds.addAndSend(unlisted, all));

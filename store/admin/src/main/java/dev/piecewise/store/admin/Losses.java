@@ -163,7 +163,7 @@ final class Losses {
       }
     }
     search.passOnUnlisted();
-search.found.keySet().removeAll(search.refused);
+    search.found.keySet().removeAll(search.refused);
     search.found.values().stream().filter(told::add).forEach(listener::atRisk);
     for (Damaged shard : damagedAmong(groups)) {
       long goneBelow =

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -46,7 +45,6 @@ final class ShardReconciliation {
    * @param obstacle null if it is done, and otherwise why it stopped
    */
   record Report(boolean done, String obstacle, List<Slots> slots, List<Transaction> transactions) {
-    
 
     String conclusion() {
       return "Every slot has one owner, and no key is locked for good. Outcomes guessed: %d."
@@ -121,7 +119,7 @@ final class ShardReconciliation {
     news.slots().stream().filter(slots::add).forEach(it -> progress.accept(describe(it)));
     for (Transaction transaction : news.transactions()) {
       if (!transaction.equals(transactions.put(transaction.attempt(), transaction))) {
-        
+
         progress.accept(describe(transaction));
       }
     }

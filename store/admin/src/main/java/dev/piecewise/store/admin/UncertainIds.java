@@ -1,11 +1,11 @@
 package dev.piecewise.store.admin;
 
-import java.util.Comparator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.server.node.MarkedIds;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;

@@ -29,7 +29,7 @@ class LossesTest {
   private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
-private final List<String> unlisted = new ArrayList<>();
+  private final List<String> unlisted = new ArrayList<>();
 
   @Test
   void whatTwoDamagedShardsAwaitOfEachOtherIsListed() {
@@ -102,7 +102,11 @@ private final List<String> unlisted = new ArrayList<>();
   void theIdsThatTheListHasNoRoomForAreStillPassedOn() {
     for (int number = 0; number < 215_000; number++) {
       String id = Integer.toString(number);
-      signs.getFirst().add(new Sign(new AttemptId(5, 0, number), Kind.OUTCOME, List.of(0, 10), id, id, List.of()));
+      signs
+          .getFirst()
+          .add(
+              new Sign(
+                  new AttemptId(5, 0, number), Kind.OUTCOME, List.of(0, 10), id, id, List.of()));
     }
 
     list();
@@ -142,7 +146,7 @@ private final List<String> unlisted = new ArrayList<>();
     List<SurvivingReplicas> shards = IntStream.range(0, 3).mapToObj(LossesTest::survivor).toList();
     assertThat(losses.areListed(shards)).isFalse();
     losses.list(shards, unlisted::addAll);
-losses.list(shards, _ -> {});
+    losses.list(shards, _ -> {});
     assertThat(losses.areListed(shards)).isTrue();
   }
 

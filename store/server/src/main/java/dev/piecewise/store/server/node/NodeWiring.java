@@ -145,7 +145,8 @@ public final class NodeWiring {
                 .storing(StorageKind.ROCKS_DB)
                 .placedWith("shard"),
             MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
-                .drawingOn(Map.of(Participant.MEMORY, memory.shards)).storing(StorageKind.SHARED_LOG)
+                .drawingOn(Map.of(Participant.MEMORY, memory.shards))
+                .storing(StorageKind.SHARED_LOG)
                 .placedWith("shard"),
             MachineBinding.of(RecoveryPointFetcher.blueprint()),
             MachineBinding.of(Coordinator.blueprint(map, coordinator))
