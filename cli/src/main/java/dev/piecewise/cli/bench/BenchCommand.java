@@ -232,7 +232,9 @@ public final class BenchCommand implements Callable<Integer> {
         Exit.onBadInput(
             () -> {
               return new Ledger(
-                  via == null ? clusterSnapshot.forClients() : clusterSnapshot.forClients().via(via),
+                  via == null
+                      ? clusterSnapshot.forClients()
+                      : clusterSnapshot.forClients().via(via),
                   accounts,
                   skew,
                   chosenSeed,

@@ -101,7 +101,9 @@ final class TransferGenerator {
 
   /** Draws as things are at the time of the transfer with this number. */
   int drawAccount(RandomGenerator random, long number) {
-    return skew.hottestShare() ? hottestShare.drawThere(random) : moved(ranked(zipf.draw(random)), number);
+    return skew.hottestShare()
+        ? hottestShare.drawThere(random)
+        : moved(ranked(zipf.draw(random)), number);
   }
 
   int hottest() {
