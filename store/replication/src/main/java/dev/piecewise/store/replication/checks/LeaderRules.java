@@ -1,6 +1,5 @@
 package dev.piecewise.store.replication.checks;
 
-import java.util.List;
 import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.replication.IncarnationRecord;
@@ -9,6 +8,7 @@ import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.replication.checks.ReplicaRules.Standing;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
