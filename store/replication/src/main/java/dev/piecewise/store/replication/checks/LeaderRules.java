@@ -57,8 +57,9 @@ final class LeaderRules {
     if (after.committed().index() > before.committed().index()) {
       checkCommit(step, before.status(), after);
     }
-    checkMembers(step, before.status().members(), after.status());
+    
     step.forEachSent((_, message) -> checkSent(step, message, before.status(), after));
+checkMembers(step, before.status().members(), after.status());
   }
 
   /** An entry that commits may clear a suspect, whose answers then count for the later ones. */
@@ -166,8 +167,7 @@ final class LeaderRules {
               Map.copyOf(answers));
       case Log.MembersChanged changed ->
           step.require(
-              areSame(now.members().voters(), changed.members())
-                  && now.members().outgoing().isEmpty()
+              areSame(then.members().assigned(), changed.members()) && then.members().outgoing().isEmpty()
                   && now.commitIndex() >= membersIndex,
               "a change of members is answered once its final configuration has committed",
               changed);
