@@ -185,7 +185,7 @@ final class ChangeValidator {
   }
 
   private Ruling begin(ReplicaGroup withTask) {
-    if (tasks.active().size() >= settings.mostTasks()) {
+    if (tasks.active().size() >= settings.mostPlannedTasks(chart()) + settings.mostTasks() / 2) {
       return new Later();
     }
     topologyStore.put(withTask);
@@ -240,7 +240,7 @@ final class ChangeValidator {
       }
     }
     // A node that has just died is still taken for up, so the request waits and is not refused.
-    if (!regardless && !nodes.stream().allMatch(nodeLiveness::isDown)) {
+    if (!regardless && !nodes.stream().allMatch(nodeLiveness::wasSeenDown)) {
       return new Later();
     }
     // A survivor that has yet to report may keep the last copy of a shard.
@@ -248,7 +248,7 @@ final class ChangeValidator {
         .map(ClusterMember::id)
         .anyMatch(
             node ->
-                !nodes.contains(node) && !nodeLiveness.isUp(node) && !nodeLiveness.isDown(node))) {
+                !nodes.contains(node) && !nodeLiveness.isUp(node) && !nodeLiveness.wasSeenDown(node))) {
       return new Later();
     }
     topologyStore.skipEpochs();

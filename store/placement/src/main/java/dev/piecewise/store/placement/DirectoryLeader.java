@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import java.util.Map;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
@@ -32,7 +33,9 @@ final class DirectoryLeader {
   private final PlacementSettings settings;
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
-  private final TaskMonitor tasks;
+  private final SlowNodes slowNodes;
+private final ShardWeights shardWeights;
+private final TaskMonitor tasks;
   private final SurplusReplicaHolders surplusReplicaHolders;
   private final ChangeValidator changeValidator;
   private final ReshardingExecutor reshardingExecutor;
@@ -62,7 +65,9 @@ final class DirectoryLeader {
     changeValidator =
         new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
     reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
-    movePlanner = new MovePlanner(topologyStore, nodeLiveness, tasks, settings);
+    slowNodes = new SlowNodes(settings.patience());
+shardWeights = new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
+movePlanner = new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
     reportedMarks = new ReportedMarks(topologyStore);
     witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
   }
@@ -71,7 +76,11 @@ final class DirectoryLeader {
     return witnessWriter.problem();
   }
 
-  void begin(Context context) {
+  Map<Integer, Slowness> slowNodes() {
+return slowNodes.all();
+}
+
+void begin(Context context) {
     announce(topologyStore.committed().epoch(), context);
     context.setTimer(Reminder.TICK, settings.tick());
   }
@@ -147,7 +156,12 @@ final class DirectoryLeader {
     }
   }
 
-  void hear(DirectoryProtocol.StrayTables strays) {
+  void hear(DirectoryProtocol.LoadReport load, Context context) {
+slowNodes.hear(load, context);
+shardWeights.hear(load);
+}
+
+void hear(DirectoryProtocol.StrayTables strays) {
     nodeLiveness.noteTablesOf(strays.groups());
   }
 
@@ -274,7 +288,10 @@ final class DirectoryLeader {
       case RESEND -> order(context);
       case TICK -> {
         nodeLiveness.tick(topologyStore.draft().members().size());
-        movePlanner.tick();
+        slowNodes.tick(nodeLiveness::isDead);
+shardWeights.tick(topologyStore.draft(), context);
+topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
+movePlanner.tick();
         tasks.tick(context);
         witnessWriter.tick();
         reportedMarks.tick();

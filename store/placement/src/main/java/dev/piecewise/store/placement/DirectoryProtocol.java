@@ -67,7 +67,22 @@ public final class DirectoryProtocol {
     }
   }
 
-  public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
+  /**
+ * How a node has fared over about one tick. Its host passes this on.
+ *
+ * @param stalledPercent for how much of that time its process could not run
+ * @param syncMillis how long its quickest sync took
+ * @param shards those that it has led
+ */
+public record LoadReport(int node, int stalledPercent, int syncMillis, List<ShardLoad> shards) implements ToNodeAgent, ToDirectory {
+public LoadReport {
+shards = List.copyOf(shards);
+}
+}
+
+public record ShardLoad(int shard, long requests) {}
+
+public record ForwardedRequest(Placement.Ask ask) implements ToDirectory {}
 
   /**
    * The whole topology of a host that has had older {@link TopologyUpdate}, or news of another

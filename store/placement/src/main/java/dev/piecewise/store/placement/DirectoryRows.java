@@ -29,7 +29,8 @@ public final class DirectoryRows {
   /** On a founder's disk until its first mark. */
   static final Bytes UNUSED = Bytes.of("unused");
 
-  static final Bytes ERAS = Bytes.of("eras");
+  static final Bytes OBSERVATIONS = Bytes.of("observations");
+static final Bytes ERAS = Bytes.of("eras");
 
   static final Bytes SETTINGS = Bytes.of("settings");
   private static final Bytes MEMBERS = Bytes.of("m");

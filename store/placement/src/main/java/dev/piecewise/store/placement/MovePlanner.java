@@ -1,5 +1,7 @@
 package dev.piecewise.store.placement;
 
+import java.util.Map;
+import java.util.Comparator;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
@@ -15,8 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Begins the moves that nobody asks for: off dead and drained nodes first, and then towards an even
- * spread. Each is an ordinary change of members, so a wrong guess about a node wastes a copy and
+ * Begins the moves that nobody asks for: replicas off dead nodes first, then leads off slow ones, replicas off drained nodes and over zones, and then towards an even spread. Each is an ordinary change of members, so a wrong guess about a node wastes a copy and
  * endangers nothing.
  */
 final class MovePlanner {
@@ -25,7 +26,9 @@ final class MovePlanner {
 
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
-  private final TaskMonitor tasks;
+  private final SlowNodes slowNodes;
+private final ShardWeights shardWeights;
+private final TaskMonitor tasks;
   private final PlacementSettings settings;
 
   /** The ticks for which the balancer must still keep out of an operator's way. */
@@ -34,11 +37,13 @@ final class MovePlanner {
   MovePlanner(
       TopologyStore topologyStore,
       NodeLiveness nodeLiveness,
-      TaskMonitor tasks,
+      SlowNodes slowNodes, ShardWeights shardWeights, TaskMonitor tasks,
       PlacementSettings settings) {
     this.topologyStore = topologyStore;
     this.nodeLiveness = nodeLiveness;
-    this.tasks = tasks;
+    this.slowNodes = slowNodes;
+this.shardWeights = shardWeights;
+this.tasks = tasks;
     this.settings = settings;
     keepCalm();
     // Otherwise each election would keep a node that has just joined waiting for its share.
@@ -63,7 +68,7 @@ final class MovePlanner {
   }
 
   void plan(Context context) {
-    while (2 * tasks.active().size() < settings.mostTasks()) {
+    while (tasks.active().size() < settings.mostPlannedTasks(topologyStore.draft())) {
       Optional<ReplicaGroup> next = next(topologyStore.draft(), context);
       if (next.isEmpty()) {
         return;
@@ -73,13 +78,12 @@ final class MovePlanner {
   }
 
   private Optional<ReplicaGroup> next(Topology topology, Context context) {
-    var all = new NodeLoads(topology, nodeLiveness::isUp, settings.replicas());
-    NodeLoads nodeLoads = all.only(node -> !tasks.isShunned(node));
+    var all = new NodeLoads(topology, nodeLiveness::isUp, settings.replicas(), shardWeights.hot());
+    NodeLoads nodeLoads = all.only(node -> !tasks.isShunned(node) && !slowNodes.isSlow(node));
     List<Integer> arriving = arriving();
-    // A repair does not wait for the emptiest node. It takes a shunned one only if there is no
-    // other.
+    // A repair does not wait for the emptiest node. It takes a shunned or slow one as a last resort.
     NodeLoads withRoom =
-        nodeLoads.only(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
+        nodeLoads.withRoomOn(node -> Collections.frequency(arriving, node) < MOST_ARRIVING);
     Set<Integer> changing = topology.changing();
     List<ReplicaGroup> idle =
         topology.groups().stream()
@@ -104,13 +108,15 @@ final class MovePlanner {
             () ->
                 mend(withoutASpare(repairable, nodeLoads), all, alive)
                     .map(marked("repair begun", context)))
-        .or(() -> mend(idle, nodeLoads, welcome).map(marked("drain move begun", context)))
-        .or(() -> balance(idle, nodeLoads).map(marked("balancing move begun", context)));
+        .or(() -> relieve(idle, all).map(marked("lead taken from a slow node", context)))
+.or(() -> mend(idle, nodeLoads, welcome).map(marked("drain move begun", context)))
+        .or(() -> spread(idle, withRoom).map(marked("move between zones begun", context)))
+.or(() -> balance(idle, nodeLoads).map(marked("balancing move begun", context)));
   }
 
   private static List<ReplicaGroup> withoutASpare(List<ReplicaGroup> groups, NodeLoads nodeLoads) {
     return groups.stream()
-        .filter(replicaGroup -> nodeLoads.spareBesides(replicaGroup.members()).isEmpty())
+        .filter(replicaGroup -> replicaGroup.members().containsAll(nodeLoads.free()))
         .toList();
   }
 
@@ -150,7 +156,35 @@ final class MovePlanner {
         .findFirst();
   }
 
-  private Optional<ReplicaGroup> balance(List<ReplicaGroup> idle, NodeLoads nodeLoads) {
+  /** The directory's own lead goes last, since its next leader has to find the slow nodes anew. */
+private Optional<ReplicaGroup> relieve(List<ReplicaGroup> idle, NodeLoads nodeLoads) {
+for (ReplicaGroup group : idle.reversed()) {
+List<Integer> up = group.members().stream().filter(nodeLiveness::isUp).toList();
+if (up.isEmpty() || !slowNodes.isSlow(up.getFirst()) || (group.id() == ReplicaGroup.DIRECTORY && isHandingLeadsOver())) {
+continue;
+}
+Optional<Integer> heir = up.stream().filter(node -> !slowNodes.isSlow(node)).min(Comparator.comparing(nodeLoads::leadersOn));
+if (heir.isPresent()) {
+return Optional.of(Balancer.handOver(group, heir.get()));
+}
+}
+return Optional.empty();
+}
+
+private boolean isHandingLeadsOver() {
+return tasks.active().stream().anyMatch(it -> it.share().isPresent() && it.newcomers().isEmpty());
+}
+
+/** While nodes are being given their zones, one that has none yet may be in any. */
+private Optional<ReplicaGroup> spread(List<ReplicaGroup> idle, NodeLoads nodeLoads) {
+NodeLoads zoned = nodeLoads.only(node -> nodeLoads.zoneOf(node).isPresent());
+return idle.stream()
+.filter(group -> !group.pinned() && group.members().stream().allMatch(nodeLiveness::isUp))
+.flatMap(group -> Balancer.zones(group, zoned).stream())
+.findFirst();
+}
+
+private Optional<ReplicaGroup> balance(List<ReplicaGroup> idle, NodeLoads nodeLoads) {
     if (calm > 0 || settings.patience().calm().isEmpty()) {
       return Optional.empty();
     }
@@ -161,8 +195,19 @@ final class MovePlanner {
             .filter(replicaGroup -> free.containsAll(replicaGroup.members()))
             .toList();
     Optional<ReplicaGroup> move = Balancer.replicas(movable, nodeLoads);
-    return move.isPresent() ? move.filter(this::fits) : Balancer.leaders(movable, nodeLoads);
-  }
+    return move.isPresent() ? move.filter(this::fits) : balanceLeaders(movable, nodeLoads);
+}
+
+/** Of two hot shards on a node the cooler one leaves, and then ordinary shards make room. */
+private Optional<ReplicaGroup> balanceLeaders(List<ReplicaGroup> movable, NodeLoads nodeLoads) {
+Map<Integer, Integer> hot = shardWeights.hot();
+return movable.stream()
+.filter(shard -> hot.containsKey(shard.id()))
+.sorted(Comparator.comparing(shard -> hot.get(shard.id())))
+.flatMap(shard -> Balancer.hotLeader(shard, hot.get(shard.id()), nodeLoads).stream())
+.findFirst()
+.or(() -> Balancer.leaders(movable.stream().filter(shard -> !hot.containsKey(shard.id())).toList(), nodeLoads));
+}
 
   private boolean fits(ReplicaGroup move) {
     List<Integer> arriving = arriving();

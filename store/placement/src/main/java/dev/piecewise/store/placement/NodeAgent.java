@@ -256,7 +256,8 @@ public final class NodeAgent implements Machine<Object> {
       case DirectoryProtocol.ReplaceDirectory _,
           DirectoryProtocol.OpenDirectory _,
           DirectoryProtocol.RestoreTopology _ -> {}
-      case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
+      case DirectoryProtocol.LoadReport load -> tell(load, context);
+case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe
           when reachabilityProbe.route().isEmpty() ->
           tell(reachabilityProbe, context);

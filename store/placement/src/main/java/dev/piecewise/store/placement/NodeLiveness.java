@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import java.util.Map;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.TreeSet;
 
 /**
  * What one leadership has heard from the hosts. It starts out taking nobody for down, except
- * removed nodes, which count as dead.
+ * removed nodes, which count as dead. But once a node has missed a report, its silence under earlier leaders counts towards its death.
  */
 final class NodeLiveness {
   private final TopologyStore topologyStore;
@@ -17,7 +18,10 @@ final class NodeLiveness {
   /** The ticks since each node last reported. Absent for none. */
   private final TreeMap<Integer, Integer> silence = new TreeMap<>();
 
-  /** The highest epoch that each node has been ready for. Absent until it reports. */
+  /** The same as earlier leaders have logged it, until the node reports. */
+private final Map<Integer, Integer> earlierSilence;
+
+/** The highest epoch that each node has been ready for. Absent until it reports. */
   private final TreeMap<Integer, Long> ready = new TreeMap<>();
 
   /** The groups of which some host has a table, though its topology lacked them. */
@@ -26,6 +30,7 @@ final class NodeLiveness {
   NodeLiveness(TopologyStore topologyStore, PlacementSettings.Patience patience) {
     this.topologyStore = topologyStore;
     this.patience = patience;
+earlierSilence = LoggedObservations.byId(topologyStore.observations().silences());
   }
 
   /**
@@ -39,6 +44,7 @@ final class NodeLiveness {
     }
     if (readier || epoch >= known) {
       silence.remove(node);
+earlierSilence.remove(node);
     }
     return readier;
   }
@@ -65,8 +71,12 @@ final class NodeLiveness {
     return ready.containsKey(node) && !isDown(node);
   }
 
-  /** The first tick may come at once, so it does not count. */
   boolean isDown(int node) {
+return wasSeenDown(node) || isDead(node);
+}
+
+/** By this leadership alone. The first tick may come at once, so it does not count. */
+boolean wasSeenDown(int node) {
     return silenceOf(node) > patience.down();
   }
 
@@ -75,8 +85,20 @@ final class NodeLiveness {
   }
 
   boolean isDead(int node) {
-    return silenceOf(node) > patience.dead();
-  }
+    return wholeSilenceOf(node) > patience.dead();
+}
+
+/** What the next leader should go on from. */
+Map<Integer, Integer> silences() {
+var all = new TreeMap<>(earlierSilence);
+silence.keySet().stream().filter(this::hasMissedAReport).forEach(node -> all.put(node, (int) Math.min(wholeSilenceOf(node) - 1, patience.dead())));
+all.keySet().removeIf(topologyStore.draft()::isRemoved);
+return all;
+}
+
+private long wholeSilenceOf(int node) {
+return (long) silenceOf(node) + (hasMissedAReport(node) ? earlierSilence.getOrDefault(node, 0) : 0);
+}
 
   /** Whether enough of these nodes may be running for their group to agree on anything. */
   boolean mayAgree(List<Integer> members) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import java.util.Map;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -9,26 +10,40 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
-/** How many replicas and leaders each node will have once the tasks in a topology are done. */
+/**
+ * How many replicas and leaders each node will have once the tasks in a topology are done, and so where the next replica should go. The lead of a hot shard counts as several: see {@link ShardWeights}.
+ */
 final class NodeLoads {
   private final Topology topology;
   private final int[] replicas;
   private final int[] leaders;
-  private final int groupSize;
+  private final int[] hotLeaders;
+private final int groupSize;
 
-  /** The nodes that may take a replica, the emptiest first. */
+/** Whether a free node can take a replica now. */
+private final IntPredicate hasRoom;
+
+  /** The nodes that may take a replica, the emptiest first, and among those the coolest. */
   private final List<Integer> free;
 
-  /** The directory's group is small and idle, so it weighs nothing. */
-  NodeLoads(Topology topology, IntPredicate usable, int wantedReplicas) {
+  /** As if no shard were hot. */
+NodeLoads(Topology topology, IntPredicate usable, int wantedReplicas) {
+this(topology, usable, wantedReplicas, Map.of());
+}
+
+/** The directory's group is small and idle, so it weighs nothing. */
+NodeLoads(Topology topology, IntPredicate usable, int wantedReplicas, Map<Integer, Integer> hotShards) {
+hasRoom = _ -> true;
     this.topology = topology;
     int nodes = topology.members().size();
     replicas = new int[nodes];
     leaders = new int[nodes];
+hotLeaders = new int[nodes];
     for (ReplicaGroup replicaGroup : topology.groups()) {
       List<Integer> destination = replicaGroup.destination();
       if (replicaGroup.id() != ReplicaGroup.DIRECTORY && !destination.isEmpty()) {
-        leaders[destination.getFirst()]++;
+        leaders[destination.getFirst()] += hotShards.getOrDefault(replicaGroup.id(), 1);
+hotLeaders[destination.getFirst()] += hotShards.getOrDefault(replicaGroup.id(), 0);
         for (int node : destination) {
           replicas[node]++;
         }
@@ -47,11 +62,13 @@ final class NodeLoads {
                     clusterMember.role() == ClusterMember.Role.HOLDER
                         && usable.test(clusterMember.id()))
             .map(ClusterMember::id)
-            .sorted(Comparator.comparing(node -> replicas[node]))
+            .sorted(Comparator.<Integer>comparingInt(node -> replicas[node]).thenComparingInt(node -> hotLeaders[node]))
             .toList();
   }
 
-  private NodeLoads(NodeLoads all, IntPredicate usable) {
+  private NodeLoads(NodeLoads all, IntPredicate usable, IntPredicate hasRoom) {
+this.hasRoom = hasRoom;
+hotLeaders = all.hotLeaders;
     topology = all.topology;
     replicas = all.replicas;
     leaders = all.leaders;
@@ -61,8 +78,13 @@ final class NodeLoads {
 
   /** The same loads, with fewer nodes free. */
   NodeLoads only(IntPredicate usable) {
-    return new NodeLoads(this, usable);
-  }
+    return new NodeLoads(this, usable, hasRoom);
+}
+
+/** The same loads, where other nodes are busy for now. A replica waits for one in a better zone. */
+NodeLoads withRoomOn(IntPredicate nodes) {
+return new NodeLoads(this, _ -> true, nodes);
+}
 
   /** How many members each group should have. */
   int groupSize() {
@@ -81,10 +103,40 @@ final class NodeLoads {
     return leaders[node];
   }
 
-  /** The emptiest free node that is not one of these. */
-  Optional<Integer> spareBesides(List<Integer> taken) {
-    return free.stream().filter(node -> !taken.contains(node)).findFirst();
-  }
+  /** The part of {@link #leadersOn} that is from hot shards. */
+int hotLeadersOn(int node) {
+return hotLeaders[node];
+}
+
+Optional<String> zoneOf(int node) {
+return topology.member(node).orElseThrow().addresses().zone();
+}
+
+/** How many of some other nodes would fail together with this one. */
+int zoneMatesOf(int node, List<Integer> fellows) {
+Optional<String> zone = zoneOf(node);
+return zone.isEmpty() ? 0 : (int) fellows.stream().map(this::zoneOf).filter(zone::equals).count();
+}
+
+/** The emptiest of the free nodes that are not taken, and share a zone with the fewest fellows. */
+Optional<Integer> spareBesides(List<Integer> taken, List<Integer> fellows) {
+Optional<Integer> best = Optional.empty();
+int fewest = Integer.MAX_VALUE;
+for (int node : free) {
+if (taken.contains(node)) {
+continue;
+}
+int mates = zoneMatesOf(node, fellows);
+if (mates < fewest || (mates == fewest && best.isEmpty())) {
+fewest = mates;
+best = Optional.of(node).filter(hasRoom::test);
+}
+if (fewest == 0 && best.isPresent()) {
+break;
+}
+}
+return best;
+}
 
   /**
    * These members without the removed ones, with a spare in the place of each that may not stay,
@@ -94,18 +146,20 @@ final class NodeLoads {
   Optional<List<Integer>> mend(List<Integer> listed, IntPredicate mayStay) {
     List<Integer> members = topology.remaining(listed);
     var taken = new ArrayList<>(members);
-    var mended = new ArrayList<Integer>();
+    var fellows = new ArrayList<>(members.stream().filter(mayStay::test).toList());
+var mended = new ArrayList<Integer>();
     for (int place = 0; place < Math.max(groupSize, members.size()); place++) {
       if (place < members.size() && mayStay.test(members.get(place))) {
         mended.add(members.get(place));
         continue;
       }
-      Optional<Integer> spare = spareBesides(taken);
+      Optional<Integer> spare = spareBesides(taken, fellows);
       if (spare.isEmpty() && place < members.size()) {
         return Optional.empty();
       }
       spare.ifPresent(taken::add);
-      spare.ifPresent(mended::add);
+      spare.ifPresent(fellows::add);
+spare.ifPresent(mended::add);
     }
     return mended.isEmpty() ? Optional.empty() : Optional.of(List.copyOf(mended));
   }

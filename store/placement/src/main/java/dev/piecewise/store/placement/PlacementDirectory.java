@@ -1,5 +1,7 @@
 package dev.piecewise.store.placement;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -36,7 +38,7 @@ public final class PlacementDirectory implements Machine<Object> {
           ChangeRecord.class,
           TopologyTimelines.class,
           UnwitnessedChanges.class,
-          LoggedMarks.class,
+          LoggedMarks.class, LoggedObservations.class,
           MarkHistory.class);
 
   private final Topology founding;
@@ -63,7 +65,12 @@ public final class PlacementDirectory implements Machine<Object> {
     return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
   }
 
-  public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
+  /** While it leads: the nodes that are to lead nothing. */
+public Map<Integer, Slowness> slowNodes() {
+return directoryLeader == null ? new TreeMap<>() : directoryLeader.slowNodes();
+}
+
+public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
     return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
   }
 
@@ -84,7 +91,8 @@ public final class PlacementDirectory implements Machine<Object> {
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
           directoryLeader.hear(reachabilityProbe);
       case Witness.Reply reply -> directoryLeader.hear(reply, context);
-      case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
+      case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load, context);
+case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->
           directoryLeader.recall(fullTopology, context);
       case Resharding.Report report -> directoryLeader.hear(report, context);

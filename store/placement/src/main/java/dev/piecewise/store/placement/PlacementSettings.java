@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.Topology;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -13,7 +14,7 @@ import java.util.Optional;
  *     witness
  * @param replicas how many a group should have, if there are enough nodes
  * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
- *     kept for operators
+ *     kept for operators. A large cluster has {@linkplain #mostPlannedTasks more}
  * @param mostReceipts how many requests are remembered by their ids
  */
 public record PlacementSettings(
@@ -35,7 +36,12 @@ public record PlacementSettings(
    */
   public record Patience(int down, int dead, Optional<Integer> calm) {}
 
-  public static PlacementSettings production(
+  /** A move keeps two nodes busy, so a large cluster repairs a whole rack at once. */
+int mostPlannedTasks(Topology topology) {
+return Math.clamp(topology.members().size() / 2, mostTasks / 2, 4 * mostTasks);
+}
+
+public static PlacementSettings production(
       int repairAfterSeconds, Optional<Integer> balanceAfterSeconds) {
     return new PlacementSettings(
         Duration.ofSeconds(1),

@@ -71,6 +71,8 @@ final class TopologyStore {
   private TopologyTimelines draftEras;
   private LoggedMarks draftMarks;
   private long draftPosition;
+private LoggedObservations sentObservations;
+private LoggedObservations observations;
   private long writes;
   private long confirmations;
 
@@ -88,6 +90,8 @@ final class TopologyStore {
     draftPosition = DirectoryRows.valuesIn(rows, Long.class).stream().findAny().orElse(1L);
     written = new Contents(witnessed, draft, draftEras, draftMarks, draftPosition);
     sent = written;
+observations = DirectoryRows.valuesIn(rows, LoggedObservations.class).stream().findAny().orElse(LoggedObservations.NONE);
+sentObservations = observations;
     // A later leader may be on a node that has joined, and knows no founding witness.
     if (DirectoryRows.valuesIn(rows, ClusterSettings.class).isEmpty()) {
       founding.settings().ifPresent(it -> edits.add(new Disk.Put(DirectoryRows.SETTINGS, it)));
@@ -131,7 +135,16 @@ final class TopologyStore {
     draftMarks = marks;
   }
 
-  boolean isIdle() {
+  LoggedObservations observations() {
+return observations;
+}
+
+/** They are logged with the next marks, which change at each tick. */
+void put(LoggedObservations latest) {
+observations = latest;
+}
+
+boolean isIdle() {
     return unwritten.isEmpty();
   }
 
@@ -320,6 +333,10 @@ final class TopologyStore {
     }
     if (!draftMarks.equals(sent.marks())) {
       edits.add(new Disk.Put(DirectoryRows.MARKS, draftMarks));
+if (!observations.equals(sentObservations)) {
+sentObservations = observations;
+edits.add(new Disk.Put(DirectoryRows.OBSERVATIONS, observations));
+}
     }
     if (draftPosition != sent.position()) {
       edits.add(new Disk.Put(DirectoryRows.POSITION, draftPosition));

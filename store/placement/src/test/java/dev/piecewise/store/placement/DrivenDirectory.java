@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import java.util.function.IntFunction;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -56,7 +57,10 @@ final class DrivenDirectory {
   /** The marks that it has shown to starts which are not theirs. */
   final List<DiskMark> shownToOthers = new ArrayList<>();
 
-  /** To its table. */
+  /** What each node reports each second, or null for nothing. */
+IntFunction<DirectoryProtocol.LoadReport> load;
+
+/** To its table. */
   int writes;
 
   private final Queue<Sent> sent = new ArrayDeque<>();
@@ -74,8 +78,12 @@ final class DrivenDirectory {
   }
 
   DrivenDirectory(int nodes, List<List<Integer>> shards, Optional<Integer> balanceAfterSeconds) {
-    settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
-    Topology founding = PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding();
+this(PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding(), balanceAfterSeconds);
+}
+
+DrivenDirectory(Topology founding, Optional<Integer> balanceAfterSeconds) {
+settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
+    
     topologyStore = new TopologyStore(1, founding, List.of(), settings);
     directoryLeader = new DirectoryLeader(topologyStore, settings);
     pass(1);
@@ -118,7 +126,10 @@ final class DrivenDirectory {
       deliver();
       for (var clusterMember : chart().members()) {
         if (!dead.contains(clusterMember.id())) {
-          long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
+          if (load != null) {
+directoryLeader.hear(load.apply(clusterMember.id()), context);
+}
+long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
           directoryLeader.hear(
               new DirectoryProtocol.Heartbeat(
                   clusterMember.id(),

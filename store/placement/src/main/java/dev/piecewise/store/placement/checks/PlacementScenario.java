@@ -76,7 +76,13 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
         0);
   }
 
-  PlacementScenario growingTo(int wantedReplicas) {
+  /** The same cluster, where each node is in the zone of its letter. */
+public PlacementScenario inZones(String letters) {
+List<ClusterMember> members = founding.members().stream().map(it -> new ClusterMember(it.id(), it.epoch(), new ClusterMember.Addresses(it.addresses().client(), it.addresses().peer(), Optional.of(letters.substring(it.id(), it.id() + 1))), it.role())).toList();
+return new PlacementScenario(founding.with(new Topology(founding.epoch(), members, List.of())), replicas, spares, hung);
+}
+
+PlacementScenario growingTo(int wantedReplicas) {
     return new PlacementScenario(founding, wantedReplicas, 1);
   }
 
@@ -137,7 +143,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
 
   private NodeAgent.Setting setting(int node, List<Ref<ShardMap>> readers) {
     return new NodeAgent.Setting(
-        founding, node, addressesOf(node), readers, List.of(Placement.WATCHER.at(node)), List.of());
+        founding, node, founding.member(node).map(ClusterMember::addresses).orElse(addressesOf(node)), readers, List.of(Placement.WATCHER.at(node)), List.of());
   }
 
   public static Piece anyTenant() {
