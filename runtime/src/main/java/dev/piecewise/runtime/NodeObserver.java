@@ -9,4 +9,22 @@ public interface NodeObserver {
 
   /** A write to the shared log took so long to become durable. */
   default void logSynced(long nanos) {}
+
+/** Tells this observer and then another. */
+default NodeObserver and(NodeObserver second) {
+NodeObserver first = this;
+return new NodeObserver() {
+@Override
+public void observe(Object subject, Object event) {
+first.observe(subject, event);
+second.observe(subject, event);
+}
+
+@Override
+public void logSynced(long nanos) {
+first.logSynced(nanos);
+second.logSynced(nanos);
+}
+};
+}
 }

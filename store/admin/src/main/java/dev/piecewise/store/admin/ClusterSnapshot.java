@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import java.util.Locale;
+import java.util.Objects;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Client;
@@ -217,9 +219,10 @@ public record ClusterSnapshot(
       }
     }
     Verdict ofDirectory = judge(ReplicaGroup.DIRECTORY, atlas.directory(), true, directory);
-    return new Status(
+    List<Status.Shard> shards = atlas.shards().stream().map(shard -> shard(shard, byShard)).toList();
+return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
-        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
+        shards,
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
@@ -229,8 +232,21 @@ public record ClusterSnapshot(
         WitnessStatus.of(reports.values()),
         inDoubt,
         orphaned,
-        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum());
-  }
+        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum(), blockedBy(shards));
+}
+
+private List<Status.Blocked> blockedBy(List<Status.Shard> shards) {
+List<Integer> out = shards.stream().filter(it -> it.state() == Health.UNAVAILABLE).map(Status.Shard::id).toList();
+return reports.values().stream()
+.flatMap(report -> report.faults().inDoubt().stream())
+.map(it -> new Status.Blocked(it.shard(), it.id(), it.keys(), it.awaited().stream().map(atlas::shardOf).filter(out::contains).distinct().toList()))
+.filter(it -> !it.waitsFor().isEmpty())
+.toList();
+}
+
+private String slownessOf(int node) {
+return reports.values().stream().map(it -> it.faults().slowNodes().get(node)).filter(Objects::nonNull).map(it -> it.name().toLowerCase(Locale.ROOT)).findFirst().orElse(null);
+}
 
   /** A deposed leader may report too. */
   private static long permanentIdsOf(Map<Integer, Replica> replicas) {
@@ -253,9 +269,7 @@ public record ClusterSnapshot(
           Life.DOWN,
           0,
           drained,
-          false,
-          false,
-          false);
+          false, false, false, (id < atlas.config().nodes().size() ? atlas.config() : config).node(id).zone(), null);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -269,7 +283,7 @@ public record ClusterSnapshot(
         drained,
         report.diskHung(),
         report.hasOldDisk(),
-        report.disk().isStranded());
+        report.disk().isStranded(), report.faults().zone(), slownessOf(id));
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */

@@ -63,6 +63,9 @@ final class Joining {
       throw new Exit(Exit.FAILED, "this node has joined, but no node says so yet: start it again.");
     }
     config = config.withTuning(config.tuning().inherited());
+if (self.zone() != null) {
+config = config.withZone(idIn(config).orElseThrow(), self.zone());
+}
     Folders.occupy(data);
     Folders.writeConfig(file, config);
     return config;

@@ -1,5 +1,8 @@
 package dev.piecewise.store.admin;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Objects;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
@@ -118,19 +121,25 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     ClusterSnapshot clusterSnapshot = survey();
     boolean taken =
         id < clusterSnapshot.config().nodes().size()
-            && !clusterSnapshot.config().node(id).equals(member);
+            && !clusterSnapshot.config().node(id).inZone(null).equals(member);
     ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
     if (taken
         || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =
-        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member)).toList());
+        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member.inZone(smallestZone()))).toList());
     Folders.writeConfig(folder.configFile(), grown);
     return new LocalCluster(folder, grown, tenure);
   }
 
-  /** Starts one node on whatever its folder holds, and returns once it answers. */
+  /** Null if the cluster has no zones. */
+private String smallestZone() {
+List<String> zones = config.holders().stream().map(config::node).filter(it -> !it.removed()).map(ClusterConfig.Member::zone).filter(Objects::nonNull).toList();
+return zones.stream().distinct().min(Comparator.comparing(it -> Collections.frequency(zones, it))).orElse(null);
+}
+
+/** Starts one node on whatever its folder holds, and returns once it answers. */
   public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       if (config.node(id).removed() || !launch(List.of(id))) {

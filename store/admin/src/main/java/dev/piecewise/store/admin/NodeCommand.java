@@ -53,7 +53,10 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
   private Path data;
 
-  @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
+  @Option(names = "--zone", paramLabel = "NAME", description = "Its failure domain, such as a rack. Default: its \"zone\" in the description. A founding goes by the description alone, and replicas are then moved to suit this.")
+private String zone;
+
+@Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
 
   @Option(
@@ -100,9 +103,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
         names = "--member",
-        paramLabel = "CLIENT,PEER",
-        required = true,
-        description = "A node's two addresses, each HOST:PORT. Once for each node, in order.")
+        paramLabel = "CLIENT,PEER[,ZONE]", required = true, description = "A node's two addresses, each HOST:PORT, and its zone. Once for each node, in order.")
     List<String> members;
 
     /**
@@ -124,11 +125,11 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   static Member member(String addresses, boolean coordinatorOnly) {
-    String[] both = addresses.split(",", -1);
-    if (both.length != 2) {
+    String[] parts = addresses.split(",", -1);
+    if (parts.length != 2 && parts.length != 3) {
       throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
     }
-    return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
+    return new Member(Address.parse(parts[0]), Address.parse(parts[1]), coordinatorOnly).inZone(parts.length == 3 ? parts[2] : null);
   }
 
   @Override
@@ -150,7 +151,7 @@ public final class NodeCommand implements Callable<Integer> {
             : joining
                 .idIn(config)
                 .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
-    Member self = Exit.onBadInput(() -> config.node(id));
+    Member self = Exit.onBadInput(() -> zone == null ? config.node(id) : config.node(id).inZone(zone));
     var out = spec.commandLine().getOut();
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
@@ -194,7 +195,7 @@ public final class NodeCommand implements Callable<Integer> {
     NodeSupervisor.keep(
         data,
         onFailure ->
-            StoreNode.start(founded.get(), configSource, id, data, clusterSecret, onFailure));
+            StoreNode.start(founded.get().withZone(id, self.zone()), configSource, id, data, clusterSecret, onFailure));
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();

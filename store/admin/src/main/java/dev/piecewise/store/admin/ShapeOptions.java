@@ -29,7 +29,10 @@ public final class ShapeOptions {
   @Option(names = "--coordinators", paramLabel = "N", description = "More nodes, with no shards.")
   private Integer coordinators;
 
-  @Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
+  @Option(names = "--zones", paramLabel = "N", description = "Failure domains. Node K is in zone-(K mod N).")
+private Integer zones;
+
+@Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
   private Integer port;
 
   @Mixin private final TuningOptions tuning = new TuningOptions();
@@ -54,7 +57,7 @@ public final class ShapeOptions {
     return nodes == null
         && shards == null
         && coordinators == null
-        && port == null
+        && zones == null && port == null
         && tuning.applyTo(Tuning.DEFAULT).equals(Tuning.DEFAULT);
   }
 
@@ -72,7 +75,7 @@ public final class ShapeOptions {
             requireNonNullElse(port, 7400),
             Tuning.DEFAULT);
     // One command prepares every folder, so the nodes need not agree on an id among themselves.
-    return config.foundedAs(ClusterIdentity.draw(config.tuning()));
+    return config.foundedAs(ClusterIdentity.draw(config));
   }
 
   /** A script that repeats the founding flags still works once nodes have been added. */
@@ -90,14 +93,21 @@ public final class ShapeOptions {
     int firstPort = requireNonNullElse(port, before.node(0).client().port());
     var members = new ArrayList<ClusterConfig.Member>();
     for (ClusterConfig.Member was : before.nodes()) {
-      var member = Ports.member(members.size(), firstPort, was.coordinatorOnly());
+      var member = Ports.member(members.size(), firstPort, was.coordinatorOnly()).inZone(zoneOf(members.size(), was.zone()));
       member = was.joined() ? member.asJoined() : member;
       members.add(was.removed() ? member.asRemoved() : member);
     }
     return before.withNodes(members).withTuning(tuning.applyTo(before.tuning()));
   }
 
-  private static void requireUnchanged(String flag, Integer given, int founded) {
+  private String zoneOf(int id, String before) {
+if (zones != null && zones < 1) {
+throw new IllegalArgumentException("a local cluster has --zones from 1");
+}
+return zones == null ? before : "zone-" + id % zones;
+}
+
+private static void requireUnchanged(String flag, Integer given, int founded) {
     if (given != null && given != founded) {
       throw new IllegalArgumentException(
           "the cluster in this folder was founded with " + flag + " " + founded + ", not " + given);
@@ -115,7 +125,7 @@ public final class ShapeOptions {
         name,
         shardCount,
         IntStream.range(0, holders + others)
-            .mapToObj(id -> Ports.member(id, firstPort, id >= holders))
+            .mapToObj(id -> Ports.member(id, firstPort, id >= holders).inZone(zoneOf(id, null)))
             .toList(),
         tuning.applyTo(before));
   }

@@ -1,5 +1,8 @@
 package dev.piecewise.store.admin;
 
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.server.node.Address;
@@ -28,13 +31,26 @@ public record Status(
     WitnessStatus witness,
     long inDoubt,
     long orphaned,
-    long permanentIds) {
+    long permanentIds, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Blocked> blocked) {
+public Status {
+blocked = Objects.requireNonNullElse(blocked, List.of());
+}
+
+/**
+ * An attempt that holds keys on one shard until others, which are unavailable, are back.
+ *
+ * @param id the client's, or null
+ * @param keys the first ten
+ */
+public record Blocked(int shard, String id, List<String> keys, List<Integer> waitsFor) {}
+
   /**
    * A node. It is {@code DOWN} if it does not answer, whether dead, paused or out of reach, and
    * also if it answers that its disk hangs.
    *
    * @param oldDisk it started on a disk that had gone back, and has not caught up since
    * @param waiting it can reach neither the directory nor a witness, to learn whether its disk has
+   * @param slow {@code cpu} or {@code disk}, if it is so much slower than most that it is to lead nothing
    */
   public record Node(
       int id,
@@ -47,7 +63,7 @@ public record Status(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drained,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskHung,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean oldDisk,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting, @JsonInclude(JsonInclude.Include.NON_NULL) String zone, @JsonInclude(JsonInclude.Include.NON_NULL) String slow) {}
 
   /**
    * A shard. Each of its {@code slots} is a first and a last slot. It has a diagnosis if it is
@@ -99,7 +115,13 @@ public record Status(
         && nodes.stream().noneMatch(node -> node.state() == Life.RECOVERING || node.diskHung());
   }
 
-  public long heldBy(int node) {
+  /** The zone that has most of these nodes, if any has. */
+public Optional<String> zoneWithMostOf(List<Integer> replicas) {
+List<String> zones = nodes.stream().filter(it -> replicas.contains(it.id())).map(Node::zone).filter(Objects::nonNull).toList();
+return zones.stream().filter(it -> 2 * Collections.frequency(zones, it) > replicas.size()).findFirst();
+}
+
+public long heldBy(int node) {
     return shards.stream().filter(shard -> shard.replicas().contains(node)).count();
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.TreeMap;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.server.node.Json;
 import java.io.PrintWriter;
@@ -37,7 +38,9 @@ public final class StatusCommand implements Runnable {
       printNodes(status, out);
       printWitness(status.witness(), out);
       printShards(status, out);
-    }
+printBlocked(status, out);
+printZones(status, out);
+}
   }
 
   private static void printNodes(Status status, PrintWriter out) {
@@ -61,7 +64,9 @@ public final class StatusCommand implements Runnable {
     status.nodes().stream()
         .filter(Status.Node::diskHung)
         .forEach(node -> out.printf("Node %d answers, but its disk hangs.%n", node.id()));
-    list(status, Status.Node::oldDisk, "On a disk that has gone back, and not caught up", out);
+    list(status, it -> "cpu".equals(it.slow()), "Slow for want of CPU time, and so given no lead", out);
+list(status, it -> "disk".equals(it.slow()), "On a slow disk, and so given no lead", out);
+list(status, Status.Node::oldDisk, "On a disk that has gone back, and not caught up", out);
     list(status, Status.Node::waiting, "Waiting for the directory, a witness or resume", out);
     out.printf(
         "%nThe directory is on nodes %s, leader %s.%n",
@@ -80,7 +85,25 @@ public final class StatusCommand implements Runnable {
     }
   }
 
-  private static void printWitness(WitnessStatus witness, PrintWriter out) {
+  private static void printZones(Status status, PrintWriter out) {
+status.nodes().stream()
+.filter(node -> node.zone() != null)
+.collect(Collectors.groupingBy(Status.Node::zone, TreeMap::new, Collectors.mapping(Status.Node::id, Collectors.toList())))
+.forEach((zone, nodes) -> {
+Predicate<List<Integer>> stops = replicas -> status.zoneWithMostOf(replicas).equals(Optional.of(zone));
+long shards = status.shards().stream().map(Status.Shard::replicas).filter(stops).count();
+out.printf("Zone %s has %s. Its loss would stop %s%s.%n", zone, Diagnosis.name(nodes), shards == 0 ? "no shard" : shards + " of the shards", stops.test(status.directoryReplicas()) ? ", and would stop the directory" : "");
+});
+}
+
+private static void printBlocked(Status status, PrintWriter out) {
+if (!status.blocked().isEmpty()) {
+out.printf("Attempts that keep keys locked until a shard is back: %d%s.%n", status.blocked().size(), status.blocked().size() > MOST_SHARDS_LISTED ? ", which --json lists" : "");
+}
+status.blocked().stream().limit(MOST_SHARDS_LISTED).forEach(it -> out.printf("  %s on shard %d waits for shards %s, and holds %s%n", it.id() == null ? "one" : Json.write(it.id()), it.shard(), it.waitsFor(), it.keys().stream().map(Json::write).collect(Collectors.joining(", "))));
+}
+
+private static void printWitness(WitnessStatus witness, PrintWriter out) {
     switch (witness.state()) {
       case OK -> out.printf("The witness is %s.%n", witness.folder());
       case OUT_OF_REACH -> out.printf("The witness, %s, is out of reach.%n", witness.folder());

@@ -75,7 +75,15 @@ public final class Participant implements Machine<Object> {
       long permanentIds,
       long keys) {}
 
-  private final int shard;
+  /**
+ * For operators: an attempt that holds keys here, and about which other shards have had to be asked.
+ *
+ * @param id the client's, if it gave one
+ * @param awaited the slots of the parts whose votes are not known
+ */
+public record InDoubt(Optional<Bytes> id, List<Bytes> keys, List<Integer> awaited) {}
+
+private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
   private final String fetcher;
@@ -150,7 +158,11 @@ public final class Participant implements Machine<Object> {
     return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0, 0) : shardLeader.status();
   }
 
-  /** The slots for which it answers requests now, if any. */
+  public List<InDoubt> oldestInDoubt(int most) {
+return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
+}
+
+/** The slots for which it answers requests now, if any. */
   public Optional<SlotRange> servedSlots() {
     return shardLeader == null ? Optional.empty() : shardLeader.servedSlots();
   }
@@ -292,7 +304,10 @@ public final class Participant implements Machine<Object> {
     switch (message) {
       case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
           context.mark("attempt names an unchecked shard");
-      case Shard.Request request -> shardLeader.take(request, context);
+      case Shard.Request request -> {
+context.observe(context.self(), request);
+shardLeader.take(request, context);
+}
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);

@@ -168,7 +168,19 @@ final class PreparedTransactions {
         .toList();
   }
 
-  long oldestStamp() {
+  List<Participant.InDoubt> oldestInDoubt(int most) {
+return holders.values().stream()
+.filter(it -> it.gap > 0 || it.awaitsItsTurn())
+.limit(most)
+.map(holder -> {
+Reconciliation.Orphan it = describe(holder);
+List<Integer> awaited = it.slots().stream().filter(slot -> !slotOwnership.owns(slot) && !holder.peerVotes.containsKey(slot)).toList();
+return new Participant.InDoubt(it.id(), it.keys(), awaited);
+})
+.toList();
+}
+
+long oldestStamp() {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }
 

@@ -250,7 +250,11 @@ final class ShardLeader {
     return shardAdmission.isAtRest();
   }
 
-  Participant.Status status() {
+  List<Participant.InDoubt> oldestInDoubt(int most) {
+return preparedTransactions.oldestInDoubt(most);
+}
+
+Participant.Status status() {
     return new Participant.Status(
         isServing(),
         preparedTransactions.undecided().size(),

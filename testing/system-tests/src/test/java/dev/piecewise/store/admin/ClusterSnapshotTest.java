@@ -60,9 +60,7 @@ class ClusterSnapshotTest {
               GenerationState.FOUNDED,
               new PeerAddresses(Map.of(), Map.of()),
               null,
-              leading,
-              null,
-              Map.of());
+              leading, null, Map.of(), null);
       Object chart = comesBackEmpty ? TopologyReport.founding(config) : "no chart";
       Thread.startVirtualThread(() -> answer(node, report, chart));
 
@@ -250,9 +248,7 @@ class ClusterSnapshotTest {
         GenerationState.FOUNDED,
         new PeerAddresses(Map.of(), Map.of()),
         null,
-        List.of(replicas),
-        null,
-        Map.of());
+        List.of(replicas), null, Map.of(), null);
   }
 
   private static NodeReport.Replica replica(int shard, boolean serving, State state) {

@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.node.ClusterConfig;
+import java.util.stream.Stream;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import picocli.CommandLine;
 import java.util.function.Predicate;
 
 /** Steps that the tests of restarts and old disks share. */
@@ -49,7 +52,24 @@ final class Scenes {
     return status.nodes().stream().filter(condition).map(Status.Node::id).toList();
   }
 
-  /** Leaves an empty folder, as a file share does that is not mounted. */
+  static boolean isSpreadOverThreeZones(Status status) {
+return Stream.concat(status.shards().stream().map(Status.Shard::replicas), Stream.of(status.directoryReplicas()))
+.allMatch(nodes -> nodes.size() == 3 && status.zoneWithMostOf(nodes).isEmpty())
+&& status.nodes().stream().allMatch(node -> node.zone() != null);
+}
+
+/** The other nodes have read the description already. */
+static void restartOnASlowDisk(TestCluster cluster, Path dir, int node) throws IOException {
+Path file = new ClusterFolder(dir).configFile();
+ClusterConfig sound = Folders.readConfig(file);
+var slow = CommandLine.populateCommand(new TuningOptions(), "--sync-delay=300000");
+cluster.kill(node);
+Folders.writeConfig(file, sound.withTuning(slow.applyTo(sound.tuning())));
+cluster.start(node);
+Folders.writeConfig(file, sound);
+}
+
+/** Leaves an empty folder, as a file share does that is not mounted. */
   static void unmount(Path witness) throws IOException {
     Files.move(witness, unmounted(witness));
     Files.createDirectory(witness);

@@ -67,7 +67,7 @@ public final class PlacementChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(protocol(), PolicyChecks.all(), RemovalChecks.all(), OldDiskChecks.all())
+    return Stream.of(protocol(), PolicyChecks.all(), FaultDomainChecks.all(), RemovalChecks.all(), OldDiskChecks.all())
         .flatMap(List::stream)
         .toList();
   }

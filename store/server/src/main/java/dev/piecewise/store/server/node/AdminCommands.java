@@ -183,8 +183,7 @@ final class AdminCommands implements AutoCloseable {
         generations.generation().addresses(),
         ResourceUsage.now(),
         List.copyOf(replicas.values()),
-        directory,
-        marks);
+        directory, marks, FaultReport.of(node, config.node(node.id()).zone(), replicas.values().stream().filter(it -> it.inDoubt() > 0).map(NodeReport.Replica::shard).toList()));
   }
 
   /** Asks a replica's three machines. Empty if it is just being created or retired. */

@@ -121,7 +121,10 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
                   + " run --found with the same settings on each")
               .formatted(founders, retentions));
     }
-    List<String> witnesses =
+    if (proposals.stream().map(ClusterIdentity::zones).distinct().count() > 1) {
+return new Undecided("the founders were prepared from descriptions with different zones. Erase their folders, and run --found with the same description on each");
+}
+List<String> witnesses =
         founders.stream().map(node -> ((Prepared) answers.get(node)).witness()).toList();
     if (witnesses.stream().distinct().count() > 1) {
       return new Undecided(

@@ -48,7 +48,7 @@ sealed interface ClusterBinding {
   }
 
   Pattern SUFFIX =
-      Pattern.compile("/(prepared|founding)-([0-9a-f]{16})/retention-([1-9][0-9]{0,9})s");
+      Pattern.compile("/(prepared|founding)-([0-9a-f]{16})/retention-([1-9][0-9]{0,9})s(?:/zones-(?=.{1," + ZoneLayout.LONGEST + "}$)(" + ZoneLayout.PATTERN + "))?");
 
   String suffix();
 
@@ -59,7 +59,7 @@ sealed interface ClusterBinding {
         + clusterIdentity.id()
         + "/retention-"
         + clusterIdentity.retentionSeconds()
-        + "s";
+        + "s" + (clusterIdentity.zones().isEmpty() ? "" : "/zones-" + clusterIdentity.zones());
   }
 
   /**
@@ -79,7 +79,7 @@ sealed interface ClusterBinding {
     if (!parts.matches() || Long.parseLong(parts.group(3)) > Integer.MAX_VALUE) {
       return Optional.empty();
     }
-    var clusterIdentity = new ClusterIdentity(parts.group(2), Integer.parseInt(parts.group(3)));
+    var clusterIdentity = new ClusterIdentity(parts.group(2), Integer.parseInt(parts.group(3)), parts.group(4));
     return Optional.of(
         parts.group(1).equals("prepared")
             ? new Prepared(clusterIdentity, details)

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.ClusterMember.Addresses;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * What every node of a cluster is told. The name, the first number of shards and which nodes first
  * held them or only coordinated are fixed at the founding, whatever placement has done since.
- * Addresses and tuning may change between starts, and a node learns of those that have joined even
+ * Addresses, zones and tuning may change between starts, and a node learns of those that have joined even
  * if they are not listed.
  *
  * @param nodes a node's id is its place in this list
@@ -41,19 +42,21 @@ public record ClusterConfig(
    *     journal entry covers it
    * @param joined it came after the founding
    * @param removed it has left for good, and is listed only to keep its id taken
+   * @param zone its failure domain, such as a rack, or null if it shares one with no other node
    */
   public record Member(
       Address client,
       Address peer,
       boolean coordinatorOnly,
       boolean joined,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed) {
-    public Member {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed, @JsonInclude(JsonInclude.Include.NON_NULL) String zone) {
+public Member {
+require(zone == null || (zone.matches("[^\\p{Cntrl},]{1,64}") && zone.equals(zone.strip())), "a zone's name has 1 to 64 characters, with no comma, and no space at either end");
       require(client != null && peer != null, "each node needs a client and a peer address");
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
-      this(client, peer, coordinatorOnly, joined, false);
+      this(client, peer, coordinatorOnly, joined, false, null);
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly) {
@@ -61,15 +64,19 @@ public record ClusterConfig(
     }
 
     public Member asJoined() {
-      return new Member(client, peer, coordinatorOnly, true, removed);
+      return new Member(client, peer, coordinatorOnly, true, removed, zone);
     }
 
     public Member asRemoved() {
-      return new Member(client, peer, coordinatorOnly, joined, true);
-    }
+      return new Member(client, peer, coordinatorOnly, joined, true, zone);
+}
+
+public Member inZone(String name) {
+return new Member(client, peer, coordinatorOnly, joined, removed, name);
+}
 
     Addresses addresses() {
-      return new Addresses(client.toString(), peer.toString());
+      return new Addresses(client.toString(), peer.toString(), Optional.ofNullable(zone));
     }
   }
 
@@ -89,7 +96,8 @@ public record ClusterConfig(
         "the nodes that have joined come after the founders");
     nodes = List.copyOf(nodes);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULT);
-    Integer asked = tuning.retentionSeconds();
+    require(founding != null || zonesOf(nodes).length() <= ZoneLayout.LONGEST, "the founders' zones are too many or too mixed: list the nodes zone by zone, in 100 zones at most");
+Integer asked = tuning.retentionSeconds();
     if (founding != null && asked != null && asked != founding.retentionSeconds()) {
       throw new IllegalArgumentException(
           "the cluster's retention time was fixed at %d s when it was founded, so it cannot be %d s"
@@ -148,8 +156,17 @@ public record ClusterConfig(
 
   /** Where the shards were at the founding. */
   public ShardMap shardMap() {
-    return InitialPlacement.spread(shards, founders());
-  }
+    return InitialPlacement.spread(shards, founders(), foundingZones());
+}
+
+/** See {@link ZoneLayout}. */
+String foundingZones() {
+return founding == null ? zonesOf(nodes) : founding.zones();
+}
+
+private static String zonesOf(List<Member> nodes) {
+return ZoneLayout.of(founders(nodes).stream().map(id -> nodes.get(id).zone()).toList());
+}
 
   public Topology foundingChart() {
     return chartOf(foundingNodes());
@@ -161,16 +178,18 @@ public record ClusterConfig(
 
   /** The founding chart, with this many of the nodes. */
   Topology chartOf(int count) {
+boolean zoned = !foundingZones().equals(ZoneLayout.NONE);
     return Topology.founding(
-        IntStream.range(0, count).mapToObj(this::charted).toList(),
-        founders().stream().limit(InitialPlacement.REPLICAS).toList(),
+        IntStream.range(0, count).mapToObj(id -> charted(id, zoned)).toList(),
+        InitialPlacement.directory(founders(), foundingZones()),
         shardMap());
   }
 
-  private dev.piecewise.store.contracts.placement.ClusterMember charted(int id) {
+  private dev.piecewise.store.contracts.placement.ClusterMember charted(int id, boolean foundedInZones) {
     Role role = node(id).coordinatorOnly() ? Role.COORDINATOR_ONLY : Role.HOLDER;
-    return new dev.piecewise.store.contracts.placement.ClusterMember(
-        id, ShardMap.FOUNDING, node(id).addresses(), role);
+    // A zone that was given later enters the topology when its node reports it.
+Member founded = foundedInZones ? node(id) : node(id).inZone(null);
+return new dev.piecewise.store.contracts.placement.ClusterMember(id, ShardMap.FOUNDING, founded.addresses(), role);
   }
 
   /**
@@ -190,7 +209,7 @@ public record ClusterConfig(
                   ? !listed || node(charted.id()).coordinatorOnly()
                   : charted.role() == Role.COORDINATOR_ONLY,
               !listed || node(charted.id()).joined(),
-              removed || (listed && node(charted.id()).removed()));
+              removed || (listed && node(charted.id()).removed()), charted.addresses().zone().orElse(null));
       if (listed) {
         updated.set(charted.id(), member);
       } else {
@@ -212,7 +231,7 @@ public record ClusterConfig(
       apart.add(
           it.removed() || taken.add(it.peer())
               ? it
-              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined()));
+              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined()).inZone(it.zone()));
     }
     return withNodes(apart);
   }
@@ -243,7 +262,13 @@ public record ClusterConfig(
     return new ClusterConfig(name, shards, others, tuning, founding);
   }
 
-  public ClusterConfig withTuning(Tuning other) {
+  public ClusterConfig withZone(int id, String zone) {
+var changed = new ArrayList<>(nodes);
+changed.set(id, node(id).inZone(zone));
+return withNodes(changed);
+}
+
+public ClusterConfig withTuning(Tuning other) {
     return new ClusterConfig(name, shards, nodes, other, founding);
   }
 

@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -8,17 +10,29 @@ import java.util.HexFormat;
  *
  * @param id random, so that two clusters founded from one description are told apart
  * @param retentionSeconds how long the outcome of a transaction id is remembered
+ * @param zones see {@link ZoneLayout}
  */
-public record ClusterIdentity(String id, int retentionSeconds) {
+public record ClusterIdentity(String id, int retentionSeconds, @JsonInclude(JsonInclude.Include.NON_EMPTY) String zones) {
   private static final int DEFAULT_RETENTION_SECONDS = 3_600;
 
   public ClusterIdentity {
     ClusterConfig.require(
         id != null && id.matches("[0-9a-f]{16}"), "a founding's id has 16 hexadecimal digits");
     ClusterConfig.require(retentionSeconds > 0, "the retention time must be above zero");
-  }
+zones = Objects.requireNonNullElse(zones, ZoneLayout.NONE);
+ClusterConfig.require(zones.equals(ZoneLayout.NONE) || (zones.length() <= ZoneLayout.LONGEST && zones.matches(ZoneLayout.PATTERN)), "a founding's zones must be left as they were written");
+}
 
-  /** A founding with a new id, and the settings that are asked for. */
+public ClusterIdentity(String id, int retentionSeconds) {
+this(id, retentionSeconds, ZoneLayout.NONE);
+}
+
+/** A founding with a new id, and the settings and zones of a description. */
+public static ClusterIdentity draw(ClusterConfig config) {
+return new ClusterIdentity(randomId(), retentionSecondsOf(config.tuning()), config.foundingZones());
+}
+
+  /** A founding with a new id, the settings that are asked for, and no zones. */
   public static ClusterIdentity draw(Tuning tuning) {
     return new ClusterIdentity(randomId(), retentionSecondsOf(tuning));
   }
@@ -31,7 +45,7 @@ public record ClusterIdentity(String id, int retentionSeconds) {
 
   /** The same settings with a new id. */
   ClusterIdentity redrawn() {
-    return new ClusterIdentity(randomId(), retentionSeconds);
+    return new ClusterIdentity(randomId(), retentionSeconds, zones);
   }
 
   private static String randomId() {

@@ -20,7 +20,21 @@ public final class InitialPlacement {
         IntStream.range(0, shards).mapToObj(shard -> replicas(shard, shards, nodes)).toList());
   }
 
-  /** Shards are dealt in rounds of one for each node, with followers at the round's distances. */
+  /** The same over the zones of a {@link ZoneLayout}, which count for more than evenness. */
+static ShardMap spread(int shards, List<Integer> nodes, String zones) {
+return zones.equals(ZoneLayout.NONE) ? spread(shards, nodes) : ShardMap.even(overZones(shards, nodes, zones));
+}
+
+static List<Integer> directory(List<Integer> nodes, String zones) {
+return zones.equals(ZoneLayout.NONE) ? nodes.stream().limit(REPLICAS).toList() : overZones(1, nodes, zones).getFirst();
+}
+
+private static List<List<Integer>> overZones(int groups, List<Integer> nodes, String zones) {
+var placement = new ZonedPlacement(ZoneLayout.zonesIn(zones, nodes.size()));
+return IntStream.range(0, groups).mapToObj(_ -> placement.next().stream().map(nodes::get).toList()).toList();
+}
+
+/** Shards are dealt in rounds of one for each node, with followers at the round's distances. */
   private static List<Integer> replicas(int shard, int shards, List<Integer> nodes) {
     int count = nodes.size();
     int round = shard / count;

@@ -41,8 +41,9 @@ public record NodeReport(
     ResourceUsage usage,
     List<Replica> replicas,
     Replica directory,
-    Map<String, Long> marks) {
+    Map<String, Long> marks, FaultReport faults) {
   public NodeReport {
+faults = Objects.requireNonNullElse(faults, FaultReport.NONE);
     disk = Objects.requireNonNullElse(disk, DiskReport.UNWITNESSED);
     generation = Objects.requireNonNullElse(generation, GenerationState.FOUNDED);
     addresses = Objects.requireNonNullElse(addresses, new PeerAddresses(Map.of(), Map.of()));

@@ -63,7 +63,8 @@ public final class StoreNode implements AutoCloseable {
   private final WitnessAccess witnessAccess;
   private final GenerationWiring generations;
   private final Consumer<Throwable> onFailure;
-  private AdminCommands adminCommands;
+  private final LoadSampler loadSampler = new LoadSampler();
+private AdminCommands adminCommands;
   private RespServer door;
   private String storedWitness;
 
@@ -209,7 +210,7 @@ public final class StoreNode implements AutoCloseable {
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
-      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config.tuning()), witness);
+      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config), witness);
       try {
         FolderOwnership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
       } catch (IOException failure) {
@@ -264,6 +265,7 @@ public final class StoreNode implements AutoCloseable {
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);
+loadSampler.start(node);
     Address address = config.node(node.id()).client();
     adminCommands =
         new AdminCommands(
@@ -348,6 +350,7 @@ public final class StoreNode implements AutoCloseable {
   @Override
   public void close() {
     generations.close();
+loadSampler.close();
     if (door != null) {
       door.close();
     }
@@ -376,7 +379,8 @@ public final class StoreNode implements AutoCloseable {
                 Witness.WRITER,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
-        .eventLoops(nodeWiring.eventLoops())
+        .observer(loadSampler)
+.eventLoops(nodeWiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
         .linkDelay(Duration.of(config.tuning().linkDelayMicros(), ChronoUnit.MICROS));

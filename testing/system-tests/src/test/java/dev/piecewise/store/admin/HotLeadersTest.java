@@ -1,0 +1,54 @@
+package dev.piecewise.store.admin;
+
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import dev.piecewise.store.contracts.ops.Slots;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import java.util.List;
+import dev.piecewise.machine.Bytes;
+import org.junit.jupiter.api.io.TempDir;
+import dev.piecewise.cli.TestCluster;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executors;
+
+/** Two hot shards begin with one leader, on real processes. It takes half a minute to weigh them. */
+@Tag("long")
+class HotLeadersTest {
+private static final int CLIENTS_FOR_EACH = 8;
+
+@TempDir Path dir;
+
+@Test
+void theyGetALeaderEach() throws Exception {
+try (var cluster = TestCluster.start(dir, 3, 12)) {
+Status even = cluster.await("leads are even", it -> it.ledBy(0) == 4 && it.ledBy(1) == 4);
+List<Integer> hot = even.shards().stream().filter(it -> Objects.equals(it.leader(), 0)).map(Status.Shard::id).limit(2).toList();
+var over = new AtomicBoolean();
+try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+for (int shard : hot) {
+IntStream.iterate(0, it -> it + 1).mapToObj(it -> "key" + it).filter(key -> even.ownerOf(Slots.of(Bytes.of(key))).id() == shard).limit(CLIENTS_FOR_EACH).forEach(key -> clients.execute(() -> read(cluster, key, over)));
+}
+try {
+cluster.await("both are weighed", _ -> cluster.marks("shard weighed anew", 0, 1, 2) >= 2);
+cluster.await("they are apart, and the third node leads most of the rest", it -> it.allHealthy() && hot.stream().map(shard -> it.shards().get(shard).leader()).filter(node -> it.ledBy(node) <= 2).distinct().count() == 2);
+} finally {
+over.set(true);
+}
+}
+}
+}
+
+private static void read(TestCluster cluster, String key, AtomicBoolean over) {
+try (var client = cluster.connect(1)) {
+while (!over.get()) {
+client.call("GET", key);
+}
+} catch (IOException failure) {
+throw new UncheckedIOException(failure);
+}
+}
+}
