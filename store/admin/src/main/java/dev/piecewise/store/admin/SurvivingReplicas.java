@@ -86,7 +86,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
   /** Forcing such a group could discard what it commits between our look and our order. */
   boolean mayRecoverByItself() {
     boolean mayElect =
-        isMajority(log -> log.trusted() && !log.incomplete())
+        isMajority(log -> log.trusted() && !log.incomplete() && !log.uncorroborated().contains(group.group()))
             || logs.stream().anyMatch(ReplicaLog::elected);
     return (mayElect && !hasLostItsTables()) || logs.stream().anyMatch(ReplicaLog::forcing);
   }

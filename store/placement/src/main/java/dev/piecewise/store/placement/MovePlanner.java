@@ -78,7 +78,7 @@ this.tasks = tasks;
   }
 
   private Optional<ReplicaGroup> next(Topology topology, Context context) {
-    var all = new NodeLoads(topology, nodeLiveness::isUp, settings.replicas(), shardWeights.hot());
+    var all = new NodeLoads(topology, node -> !nodeLiveness.isDown(node), settings.replicas(), shardWeights.hot()).withRoomOn(nodeLiveness::isUp);
     NodeLoads nodeLoads = all.only(node -> !tasks.isShunned(node) && !slowNodes.isSlow(node));
     List<Integer> arriving = arriving();
     // A repair does not wait for the emptiest node. It takes a shunned or slow one as a last resort.
@@ -188,7 +188,7 @@ private Optional<ReplicaGroup> balance(List<ReplicaGroup> idle, NodeLoads nodeLo
     if (calm > 0 || settings.patience().calm().isEmpty()) {
       return Optional.empty();
     }
-    var free = new TreeSet<>(nodeLoads.free());
+    var free = new TreeSet<>(nodeLoads.free().stream().filter(nodeLiveness::isUp).toList());
     List<ReplicaGroup> movable =
         idle.stream()
             .filter(replicaGroup -> replicaGroup.share().isPresent() && !replicaGroup.pinned())

@@ -81,9 +81,9 @@ hotLeaders = all.hotLeaders;
     return new NodeLoads(this, usable, hasRoom);
 }
 
-/** The same loads, where other nodes are busy for now. A replica waits for one in a better zone. */
+/** The same loads, where other nodes cannot take one just now. A replica waits for one in a better zone. */
 NodeLoads withRoomOn(IntPredicate nodes) {
-return new NodeLoads(this, _ -> true, nodes);
+return new NodeLoads(this, _ -> true, hasRoom.and(nodes));
 }
 
   /** How many members each group should have. */
