@@ -5,6 +5,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
@@ -44,6 +45,7 @@ final class ShardLeader {
   private final PartialVoteCollector partialVoteCollector;
   private final PrepareHandler prepareHandler;
   private final KeyScans keyScans;
+  private final BackupHandler backupHandler;
   private final SplitSender splitSender;
   private final SplitReceiver splitReceiver;
   private final MoveHandler moveHandler;
@@ -136,6 +138,8 @@ final class ShardLeader {
             participantSettings);
     keyScans =
         new KeyScans(reign, writePipeline, slotOwnership, keyspace, preparedTransactions, pageRows);
+    backupHandler =
+        new BackupHandler(reign, writePipeline, slotOwnership, keyspace, preparedTransactions);
     splitSender =
         new SplitSender(
             shard,
@@ -244,6 +248,10 @@ final class ShardLeader {
 
   Optional<SlotRange> servedSlots() {
     return isServing() ? Optional.of(slotOwnership.slots()) : Optional.empty();
+  }
+
+  boolean logsChanges() {
+    return writePipeline.changeLog().isOn();
   }
 
   boolean isAtRest() {
@@ -417,6 +425,13 @@ Participant.Status status() {
     moveOn(context);
   }
 
+  void take(Backup.Request request, Context context) {
+    if (shardAdmission.hasRoomToResolve()) {
+      backupHandler.take(request);
+    }
+    moveOn(context);
+  }
+
   void take(ClockPoll.Reading reading, Context context) {
     clocks.heard(reading);
     aging.ifPresent(it -> it.sweepIfDue(context));
@@ -457,6 +472,7 @@ Participant.Status status() {
           partialVoteCollector.scanned(rows, voteGarbageCollector.forgottenBelow(), context);
       case COPY -> splitSender.scanned(rows, context);
       case OUTCOMES -> outcomeSearch.scanned(rows, context);
+      case BACKUP -> backupHandler.found(rows, context);
       case ADOPTION -> {
         if (splitChildRecovery.found(rows, context)) {
           recovery.beginAgain(context);
@@ -475,6 +491,7 @@ Participant.Status status() {
       case SWEEP -> aging.orElseThrow().askForPage(context);
       case COPY_PAGE -> splitSender.askForPage(context);
       case RESEND_PARCEL -> splitSender.overdue(context);
+      case CHANGE_LOG_LEASE -> writePipeline.changeLog().tick(context);
     }
     moveOn(context);
   }
@@ -590,6 +607,7 @@ Participant.Status status() {
 
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     aging.ifPresent(RetentionSweeper::dropProgress);
+    writePipeline.changeLog().forgetRecovered();
     for (Disk.Row row : rows) {
       switch (row.value()) {
         case ShardRow.Watermarks watermarks -> {
@@ -609,6 +627,7 @@ Participant.Status status() {
             splitSender.recover(finalSplitChunk, context);
         case ShardRow.LastReceivedChunk lastReceivedChunk ->
             splitReceiver.recover(lastReceivedChunk);
+        case ShardRow.ChangeLogHead head -> writePipeline.changeLog().recover(head);
         case ShardRow.LatestMove move -> moveHandler.recover(move);
         default -> throw new BrokenPromise("the summary has only rows of its own kinds");
       }
@@ -664,6 +683,7 @@ Participant.Status status() {
         Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
+      backupHandler.advance(context);
       voteGarbageCollector.keepTime(context);
       aging.ifPresent(it -> it.keepTime(context));
       uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));

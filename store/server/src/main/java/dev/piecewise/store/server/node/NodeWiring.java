@@ -9,6 +9,7 @@ import dev.piecewise.runtime.MachineBinding;
 import dev.piecewise.runtime.StorageKind;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.TypeTable;
+import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
@@ -83,7 +84,7 @@ public final class NodeWiring {
             ReplicaSupervisor.INTERFACES,
             PlacementDirectory.INTERFACES,
             AutoSplitter.INTERFACES,
-            List.<Interface<?>>of(Witness.STORE))
+            List.<Interface<?>>of(Witness.STORE, Backup.READER))
         .flatMap(List::stream)
         .toList();
   }
