@@ -68,6 +68,16 @@ public final class ClosedSystem {
       throw new CompositionError(
           "The check %s has more than 30 monitors. Merge some.", check.name());
     }
+    if (!check.finishesDespite().isEmpty()
+        && (check.patience().isEmpty() || !check.search().samples())) {
+      throw new CompositionError(
+          "The check %s must finish despite an outage. Give it a deep search and a patience.",
+          check.name());
+    }
+    if (check.drawsSettings() && !check.search().samples()) {
+      throw new CompositionError(
+          "The check %s draws settings, which only a deep search does. Give it one.", check.name());
+    }
     List<PrimitivePiece> parts = composition.parts();
     parts.forEach(_ -> seenBy.add(new ConcurrentHashMap<>()));
     parts.subList(0, explaining ? subject.to() : parts.size()).stream()
@@ -93,6 +103,11 @@ public final class ClosedSystem {
   /** A model that only explains is tested for determinism in its first steps, and as a stand-in. */
   boolean wantsSecondRun() {
     return !explaining || (secondRunsLeft.get() > 0 && secondRunsLeft.decrementAndGet() >= 0);
+  }
+
+  boolean mayHangDiskOf(int node) {
+    return !explaining
+        && check.finishesDespite().stream().anyMatch(it -> it.outage().hungDisks().contains(node));
   }
 
   public String nameOf(int part) {

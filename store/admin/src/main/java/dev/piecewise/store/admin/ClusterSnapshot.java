@@ -1,7 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.Locale;
-import java.util.Objects;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Client;
@@ -21,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -126,7 +126,7 @@ public record ClusterSnapshot(
   }
 
   /** A diagnosis of an outage may advise to give nodes up, and so must know which of them run. */
-  ClusterSnapshot forDiagnosis() {
+  public ClusterSnapshot forDiagnosis() {
     Status status = status();
     boolean outage =
         status.directoryState() == Health.UNAVAILABLE || status.count(Health.UNAVAILABLE) > 0;
@@ -175,8 +175,7 @@ public record ClusterSnapshot(
     }
   }
 
-  private static <T> Optional<T> ask(
-      Address node, String question, Class<T> answer, Duration patience) {
+  static <T> Optional<T> ask(Address node, String question, Class<T> answer, Duration patience) {
     try (var client = new Client(node.resolve(), patience)) {
       return client.call("PIECEWISE", question) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.readReply(json, answer))
@@ -219,8 +218,9 @@ public record ClusterSnapshot(
       }
     }
     Verdict ofDirectory = judge(ReplicaGroup.DIRECTORY, atlas.directory(), true, directory);
-    List<Status.Shard> shards = atlas.shards().stream().map(shard -> shard(shard, byShard)).toList();
-return new Status(
+    List<Status.Shard> shards =
+        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList();
+    return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
         shards,
         leaderAmong(directory).orElse(null),
@@ -232,21 +232,41 @@ return new Status(
         WitnessStatus.of(reports.values()),
         inDoubt,
         orphaned,
-        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum(), blockedBy(shards));
-}
+        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum(),
+        blockedBy(shards));
+  }
 
-private List<Status.Blocked> blockedBy(List<Status.Shard> shards) {
-List<Integer> out = shards.stream().filter(it -> it.state() == Health.UNAVAILABLE).map(Status.Shard::id).toList();
-return reports.values().stream()
-.flatMap(report -> report.faults().inDoubt().stream())
-.map(it -> new Status.Blocked(it.shard(), it.id(), it.keys(), it.awaited().stream().map(atlas::shardOf).filter(out::contains).distinct().toList()))
-.filter(it -> !it.waitsFor().isEmpty())
-.toList();
-}
+  private List<Status.Blocked> blockedBy(List<Status.Shard> shards) {
+    List<Integer> out =
+        shards.stream()
+            .filter(it -> it.state() == Health.UNAVAILABLE)
+            .map(Status.Shard::id)
+            .toList();
+    return reports.values().stream()
+        .flatMap(report -> report.faults().inDoubt().stream())
+        .map(
+            it ->
+                new Status.Blocked(
+                    it.shard(),
+                    it.id(),
+                    it.keys(),
+                    it.awaited().stream()
+                        .map(atlas::shardOf)
+                        .filter(out::contains)
+                        .distinct()
+                        .toList()))
+        .filter(it -> !it.waitsFor().isEmpty())
+        .toList();
+  }
 
-private String slownessOf(int node) {
-return reports.values().stream().map(it -> it.faults().slowNodes().get(node)).filter(Objects::nonNull).map(it -> it.name().toLowerCase(Locale.ROOT)).findFirst().orElse(null);
-}
+  private String slownessOf(int node) {
+    return reports.values().stream()
+        .map(it -> it.faults().slowNodes().get(node))
+        .filter(Objects::nonNull)
+        .map(it -> it.name().toLowerCase(Locale.ROOT))
+        .findFirst()
+        .orElse(null);
+  }
 
   /** A deposed leader may report too. */
   private static long permanentIdsOf(Map<Integer, Replica> replicas) {
@@ -264,18 +284,24 @@ return reports.values().stream().map(it -> it.faults().slowNodes().get(node)).fi
           id,
           client,
           peer,
+          config.node(id).http(),
           pidOf.apply(id).orElse(null),
           data,
           Life.DOWN,
           0,
           drained,
-          false, false, false, (id < atlas.config().nodes().size() ? atlas.config() : config).node(id).zone(), null);
+          false,
+          false,
+          false,
+          (id < atlas.config().nodes().size() ? atlas.config() : config).node(id).zone(),
+          null);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
         id,
         client,
         peer,
+        report.http(),
         report.pid(),
         report.data(),
         report.diskHung() ? Life.DOWN : life,
@@ -283,7 +309,9 @@ return reports.values().stream().map(it -> it.faults().slowNodes().get(node)).fi
         drained,
         report.diskHung(),
         report.hasOldDisk(),
-        report.disk().isStranded(), report.faults().zone(), slownessOf(id));
+        report.disk().isStranded(),
+        report.faults().zone(),
+        slownessOf(id));
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */

@@ -1,8 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Objects;
 import dev.piecewise.store.admin.Status.Health;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
@@ -13,9 +10,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -68,12 +68,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         throw new Exit(
             Exit.BAD_INPUT, "only a new cluster is loaded, and this one was not founded so.");
       } else if (!before.get().equals(cluster.config)) {
-        if (!NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+        if (NodeProcess.allOf(folder, cluster.ids()).isEmpty()) {
+          Ports.requireFree(cluster.config.nodes());
+          Folders.writeConfig(folder.configFile(), cluster.config);
+        } else if (before.get().withoutHttp().equals(cluster.config.withoutHttp())) {
+          // An earlier release's folder gains its HTTP addresses once all of it has stopped.
+          cluster = new LocalCluster(folder, before.get(), tenure);
+        } else {
           throw new Exit(
               Exit.BAD_INPUT, "the cluster is running with other settings: stop it with down.");
         }
-        Ports.requireFree(cluster.config.nodes());
-        Folders.writeConfig(folder.configFile(), cluster.config);
       }
       cluster.launch(cluster.config.ids());
       cluster.awaitServing();
@@ -121,25 +125,41 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     ClusterSnapshot clusterSnapshot = survey();
     boolean taken =
         id < clusterSnapshot.config().nodes().size()
-            && !clusterSnapshot.config().node(id).inZone(null).equals(member);
+            && !clusterSnapshot
+                .config()
+                .node(id)
+                .inZone(null)
+                .withHttp(member.http())
+                .equals(member);
     ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
     if (taken
         || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =
-        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member.inZone(smallestZone()))).toList());
+        config.withNodes(
+            Stream.concat(config.nodes().stream(), Stream.of(member.inZone(smallestZone())))
+                .toList());
     Folders.writeConfig(folder.configFile(), grown);
     return new LocalCluster(folder, grown, tenure);
   }
 
   /** Null if the cluster has no zones. */
-private String smallestZone() {
-List<String> zones = config.holders().stream().map(config::node).filter(it -> !it.removed()).map(ClusterConfig.Member::zone).filter(Objects::nonNull).toList();
-return zones.stream().distinct().min(Comparator.comparing(it -> Collections.frequency(zones, it))).orElse(null);
-}
+  private String smallestZone() {
+    List<String> zones =
+        config.holders().stream()
+            .map(config::node)
+            .filter(it -> !it.removed())
+            .map(ClusterConfig.Member::zone)
+            .filter(Objects::nonNull)
+            .toList();
+    return zones.stream()
+        .distinct()
+        .min(Comparator.comparing(it -> Collections.frequency(zones, it)))
+        .orElse(null);
+  }
 
-/** Starts one node on whatever its folder holds, and returns once it answers. */
+  /** Starts one node on whatever its folder holds, and returns once it answers. */
   public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
       if (config.node(id).removed() || !launch(List.of(id))) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
+import dev.piecewise.store.admin.http.HttpEndpoints;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.BulkLoader;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,10 +55,23 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--data", paramLabel = "D", required = true, description = "Its data folder.")
   private Path data;
 
-  @Option(names = "--zone", paramLabel = "NAME", description = "Its failure domain, such as a rack. Default: its \"zone\" in the description. A founding goes by the description alone, and replicas are then moved to suit this.")
-private String zone;
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Its failure domain, such as a rack. Default: its \"zone\" in the description. A founding"
+              + " goes by the description alone, and replicas are then moved to suit this.")
+  private String zone;
 
-@Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description =
+          "Serves /metrics, /health, /ready and a status page there. Default: this node's \"http\""
+              + " in the description, or else nowhere.")
+  private String http;
+
+  @Option(names = "--found", description = "Prepares an empty folder for a new cluster, and exits.")
   private boolean found;
 
   @Option(
@@ -103,7 +118,10 @@ private String zone;
 
     @Option(
         names = "--member",
-        paramLabel = "CLIENT,PEER[,ZONE]", required = true, description = "A node's two addresses, each HOST:PORT, and its zone. Once for each node, in order.")
+        paramLabel = "CLIENT,PEER[,ZONE]",
+        required = true,
+        description =
+            "A node's two addresses, each HOST:PORT, and its zone. Once for each node, in order.")
     List<String> members;
 
     /**
@@ -129,7 +147,8 @@ private String zone;
     if (parts.length != 2 && parts.length != 3) {
       throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
     }
-    return new Member(Address.parse(parts[0]), Address.parse(parts[1]), coordinatorOnly).inZone(parts.length == 3 ? parts[2] : null);
+    return new Member(Address.parse(parts[0]), Address.parse(parts[1]), coordinatorOnly)
+        .inZone(parts.length == 3 ? parts[2] : null);
   }
 
   @Override
@@ -151,7 +170,9 @@ private String zone;
             : joining
                 .idIn(config)
                 .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
-    Member self = Exit.onBadInput(() -> zone == null ? config.node(id) : config.node(id).inZone(zone));
+    Member self =
+        Exit.onBadInput(() -> zone == null ? config.node(id) : config.node(id).inZone(zone));
+    Address httpAddress = http == null ? self.http() : Exit.onBadInput(() -> Address.parse(http));
     var out = spec.commandLine().getOut();
     if (!found && load.source().isPresent()) {
       throw new Exit(Exit.BAD_INPUT, "keys are loaded only with --found.");
@@ -185,6 +206,10 @@ private String zone;
     if (untilEndOfInput) {
       Thread.ofPlatform().daemon().name("input").start(ended);
     }
+    var current = new AtomicReference<StoreNode>();
+    if (httpAddress != null) {
+      HttpEndpoints.serve(httpAddress, config, current::get);
+    }
     var clusterBootstrap = new ClusterBootstrap(config, id, data, clusterSecret);
     // A node that has joined takes its description from the very folder that is in question.
     Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
@@ -192,10 +217,16 @@ private String zone;
       return Exit.HELD;
     }
     ConfigSource configSource = joining == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
+    ClusterConfig running = founded.get().withHttp(id, httpAddress).withZone(id, self.zone());
     NodeSupervisor.keep(
         data,
-        onFailure ->
-            StoreNode.start(founded.get().withZone(id, self.zone()), configSource, id, data, clusterSecret, onFailure));
+        onFailure -> {
+          StoreNode node =
+              StoreNode.start(running, configSource, id, data, clusterSecret, onFailure);
+          node.logEvents();
+          current.set(node);
+          return node;
+        });
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();

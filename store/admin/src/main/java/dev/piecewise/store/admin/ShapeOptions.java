@@ -29,10 +29,13 @@ public final class ShapeOptions {
   @Option(names = "--coordinators", paramLabel = "N", description = "More nodes, with no shards.")
   private Integer coordinators;
 
-  @Option(names = "--zones", paramLabel = "N", description = "Failure domains. Node K is in zone-(K mod N).")
-private Integer zones;
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Failure domains. Node K is in zone-(K mod N).")
+  private Integer zones;
 
-@Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
+  @Option(names = "--port", paramLabel = "P", description = "Node K serves on 127.0.0.1:(P + K).")
   private Integer port;
 
   @Mixin private final TuningOptions tuning = new TuningOptions();
@@ -57,7 +60,8 @@ private Integer zones;
     return nodes == null
         && shards == null
         && coordinators == null
-        && zones == null && port == null
+        && zones == null
+        && port == null
         && tuning.applyTo(Tuning.DEFAULT).equals(Tuning.DEFAULT);
   }
 
@@ -93,7 +97,9 @@ private Integer zones;
     int firstPort = requireNonNullElse(port, before.node(0).client().port());
     var members = new ArrayList<ClusterConfig.Member>();
     for (ClusterConfig.Member was : before.nodes()) {
-      var member = Ports.member(members.size(), firstPort, was.coordinatorOnly()).inZone(zoneOf(members.size(), was.zone()));
+      var member =
+          Ports.member(members.size(), firstPort, was.coordinatorOnly())
+              .inZone(zoneOf(members.size(), was.zone()));
       member = was.joined() ? member.asJoined() : member;
       members.add(was.removed() ? member.asRemoved() : member);
     }
@@ -101,13 +107,13 @@ private Integer zones;
   }
 
   private String zoneOf(int id, String before) {
-if (zones != null && zones < 1) {
-throw new IllegalArgumentException("a local cluster has --zones from 1");
-}
-return zones == null ? before : "zone-" + id % zones;
-}
+    if (zones != null && zones < 1) {
+      throw new IllegalArgumentException("a local cluster has --zones from 1");
+    }
+    return zones == null ? before : "zone-" + id % zones;
+  }
 
-private static void requireUnchanged(String flag, Integer given, int founded) {
+  private static void requireUnchanged(String flag, Integer given, int founded) {
     if (given != null && given != founded) {
       throw new IllegalArgumentException(
           "the cluster in this folder was founded with " + flag + " " + founded + ", not " + given);

@@ -30,11 +30,10 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
- * tells clients where to go. It has no disk of its own.
+ * tells clients where to go. Its own disk has only the {@link ListedIds}.
  */
 public final class Participant implements Machine<Object> {
   /** What a participant serves, the main interface first. */
@@ -78,14 +77,15 @@ public final class Participant implements Machine<Object> {
       long keys) {}
 
   /**
- * For operators: an attempt that holds keys here, and about which other shards have had to be asked.
- *
- * @param id the client's, if it gave one
- * @param awaited the slots of the parts whose votes are not known
- */
-public record InDoubt(Optional<Bytes> id, List<Bytes> keys, List<Integer> awaited) {}
+   * For operators: an attempt that holds keys here, and about which other shards have had to be
+   * asked.
+   *
+   * @param id the client's, if it gave one
+   * @param awaited the slots of the parts whose votes are not known
+   */
+  public record InDoubt(Optional<Bytes> id, List<Bytes> keys, List<Integer> awaited) {}
 
-private final int shard;
+  private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
   private final String fetcher;
@@ -101,8 +101,7 @@ private final int shard;
    */
   private ShardMap map;
 
-  /** Those that an operator has listed, until this replica as the leader has recorded that. */
-  private final Set<Bytes> uncertainIds = new TreeSet<>();
+  private final ListedIds listedIds = new ListedIds();
 
   private final UncheckedSlots uncheckedSlots = new UncheckedSlots();
 
@@ -161,10 +160,10 @@ private final int shard;
   }
 
   public List<InDoubt> oldestInDoubt(int most) {
-return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
-}
+    return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
+  }
 
-/** The slots for which it answers requests now, if any. */
+  /** The slots for which it answers requests now, if any. */
   public Optional<SlotRange> servedSlots() {
     return shardLeader == null ? Optional.empty() : shardLeader.servedSlots();
   }
@@ -192,6 +191,16 @@ return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
   /** Whether it has no work in hand, and counts none. */
   public boolean isAtRest() {
     return shardLeader == null || shardLeader.isAtRest();
+  }
+
+  /** Whether every id that it was told to mark as uncertain would outlive a crash. */
+  public boolean hasStoredListedIds() {
+    return listedIds.areDurable();
+  }
+
+  /** Whether it serves, and has yet to commit some marks. */
+  public boolean isMarking() {
+    return shardLeader != null && shardLeader.isMarking();
   }
 
   @Override
@@ -222,7 +231,11 @@ return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
       return;
     }
     if (message instanceof Reconciliation.MarkUncertain(var ids)) {
-      uncertainIds.addAll(ids);
+      listedIds.add(ids, context);
+      if (shardLeader != null) {
+        shardLeader.markUncertain(ids, context);
+      }
+      return;
     }
     Optional<Ref<Shard.Reply>> client = clientOf(message);
     if (client.isPresent() && clients.size() < participantSettings.limits().clientsAdvised()) {
@@ -243,6 +256,8 @@ return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
   public void remind(Object reminder, Context context) {
     if (reminder instanceof PreparedTransactions.Suspected(int node)) {
       shardLeader.suspect(node, context);
+    } else if (reminder instanceof ListedIds.Stored) {
+      listedIds.stored();
     } else {
       shardLeader.remind((LeaderTimer) reminder, context);
     }
@@ -252,16 +267,18 @@ return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
     switch (reply) {
       case Table.BecameLeader leadership -> {
         changeLeader(context.self().node(), context);
+        listedIds.recover(context.disk());
         uncheckedSlots.begin(leadership.start());
         shardLeader =
             new ShardLeader(
-                shard, foundedWith, map, leadership, fetcher, uncertainIds, participantSettings);
+                shard, foundedWith, map, leadership, fetcher, listedIds, participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->
           changeLeader(node == Table.NO_LEADER ? Shard.NO_LEADER : node, context);
       case Table.Closing() -> {
         changeLeader(Shard.NO_LEADER, context);
+        listedIds.erase(context);
         context.send(context.self(Table.REPLICA), new Table.Closed());
         context.stop();
       }
@@ -312,9 +329,9 @@ return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
       case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
           context.mark("attempt names an unchecked shard");
       case Shard.Request request -> {
-context.observe(context.self(), request);
-shardLeader.take(request, context);
-}
+        context.observe(context.self(), request);
+        shardLeader.take(request, context);
+      }
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
@@ -169,18 +170,36 @@ final class PreparedTransactions {
   }
 
   List<Participant.InDoubt> oldestInDoubt(int most) {
-return holders.values().stream()
-.filter(it -> it.gap > 0 || it.awaitsItsTurn())
-.limit(most)
-.map(holder -> {
-Reconciliation.Orphan it = describe(holder);
-List<Integer> awaited = it.slots().stream().filter(slot -> !slotOwnership.owns(slot) && !holder.peerVotes.containsKey(slot)).toList();
-return new Participant.InDoubt(it.id(), it.keys(), awaited);
-})
-.toList();
-}
+    return holders.values().stream()
+        .filter(it -> it.gap > 0 || it.awaitsItsTurn())
+        .limit(most)
+        .map(
+            holder -> {
+              Reconciliation.Orphan it = describe(holder);
+              List<Integer> awaited =
+                  it.slots().stream()
+                      .filter(
+                          slot -> !slotOwnership.owns(slot) && !holder.peerVotes.containsKey(slot))
+                      .toList();
+              return new Participant.InDoubt(it.id(), it.keys(), awaited);
+            })
+        .toList();
+  }
 
-long oldestStamp() {
+  /** The client's id, if the attempt holds keys here and its part claims or names one. */
+  Optional<Bytes> idOf(AttemptId attemptId) {
+    Holder holder = holders.get(attemptId);
+    return holder == null
+        ? Optional.empty()
+        : holder
+            .pendingRequest
+            .subtransaction
+            .claim()
+            .map(Subtransaction.IdClaim::id)
+            .or(() -> rowCache.idOf(attemptId));
+  }
+
+  long oldestStamp() {
     return holders.isEmpty() ? Long.MAX_VALUE : holders.firstKey().stamp();
   }
 
@@ -255,18 +274,9 @@ long oldestStamp() {
     }
   }
 
-  /** A guess marks the id before it frees it, or a resend could apply the other parts again. */
   void force(Reconciliation.ForceDecision order, Context context) {
     context.mark(order.commit() ? "was forced to commit" : "was forced to abort");
-    Holder holder = holders.get(order.attempt());
-    if (holder != null && order.guessed()) {
-      holder
-          .pendingRequest
-          .subtransaction
-          .within(slotOwnership.heldSlots())
-          .flatMap(Subtransaction::claim)
-          .ifPresent(claim -> keyspace.markUncertain(claim.id()));
-    }
+
     decide(order.attempt(), order.commit(), context);
   }
 
@@ -392,11 +402,7 @@ long oldestStamp() {
     return new Reconciliation.Orphan(
         pendingRequest.attemptId,
         pendingRequest.slots,
-        pendingRequest
-            .subtransaction
-            .claim()
-            .map(Subtransaction.IdClaim::id)
-            .or(() -> rowCache.idOf(pendingRequest.attemptId)),
+        idOf(pendingRequest.attemptId),
         pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
         rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
             || holder.peerVotes.containsValue(VoteKind.DECLINED));

@@ -248,7 +248,9 @@ final class ChangeValidator {
         .map(ClusterMember::id)
         .anyMatch(
             node ->
-                !nodes.contains(node) && !nodeLiveness.isUp(node) && !nodeLiveness.wasSeenDown(node))) {
+                !nodes.contains(node)
+                    && !nodeLiveness.isUp(node)
+                    && !nodeLiveness.wasSeenDown(node))) {
       return new Later();
     }
     topologyStore.skipEpochs();

@@ -1,6 +1,5 @@
 package dev.piecewise.store.placement;
 
-import java.util.Map;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ClusterMember;
@@ -11,6 +10,7 @@ import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,8 +34,8 @@ final class DirectoryLeader {
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
   private final SlowNodes slowNodes;
-private final ShardWeights shardWeights;
-private final TaskMonitor tasks;
+  private final ShardWeights shardWeights;
+  private final TaskMonitor tasks;
   private final SurplusReplicaHolders surplusReplicaHolders;
   private final ChangeValidator changeValidator;
   private final ReshardingExecutor reshardingExecutor;
@@ -66,8 +66,10 @@ private final TaskMonitor tasks;
         new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
     reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
     slowNodes = new SlowNodes(settings.patience());
-shardWeights = new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
-movePlanner = new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
+    shardWeights =
+        new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
+    movePlanner =
+        new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
     reportedMarks = new ReportedMarks(topologyStore);
     witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
   }
@@ -77,10 +79,10 @@ movePlanner = new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeigh
   }
 
   Map<Integer, Slowness> slowNodes() {
-return slowNodes.all();
-}
+    return slowNodes.all();
+  }
 
-void begin(Context context) {
+  void begin(Context context) {
     announce(topologyStore.committed().epoch(), context);
     context.setTimer(Reminder.TICK, settings.tick());
   }
@@ -157,11 +159,11 @@ void begin(Context context) {
   }
 
   void hear(DirectoryProtocol.LoadReport load, Context context) {
-slowNodes.hear(load, context);
-shardWeights.hear(load);
-}
+    slowNodes.hear(load, context);
+    shardWeights.hear(load);
+  }
 
-void hear(DirectoryProtocol.StrayTables strays) {
+  void hear(DirectoryProtocol.StrayTables strays) {
     nodeLiveness.noteTablesOf(strays.groups());
   }
 
@@ -289,9 +291,9 @@ void hear(DirectoryProtocol.StrayTables strays) {
       case TICK -> {
         nodeLiveness.tick(topologyStore.draft().members().size());
         slowNodes.tick(nodeLiveness::isDead);
-shardWeights.tick(topologyStore.draft(), context);
-topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
-movePlanner.tick();
+        shardWeights.tick(topologyStore.draft(), context);
+        topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
+        movePlanner.tick();
         tasks.tick(context);
         witnessWriter.tick();
         reportedMarks.tick();

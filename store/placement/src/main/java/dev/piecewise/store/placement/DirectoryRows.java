@@ -30,7 +30,7 @@ public final class DirectoryRows {
   static final Bytes UNUSED = Bytes.of("unused");
 
   static final Bytes OBSERVATIONS = Bytes.of("observations");
-static final Bytes ERAS = Bytes.of("eras");
+  static final Bytes ERAS = Bytes.of("eras");
 
   static final Bytes SETTINGS = Bytes.of("settings");
   private static final Bytes MEMBERS = Bytes.of("m");

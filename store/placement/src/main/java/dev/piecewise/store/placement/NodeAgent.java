@@ -257,7 +257,7 @@ public final class NodeAgent implements Machine<Object> {
           DirectoryProtocol.OpenDirectory _,
           DirectoryProtocol.RestoreTopology _ -> {}
       case DirectoryProtocol.LoadReport load -> tell(load, context);
-case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
+      case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe
           when reachabilityProbe.route().isEmpty() ->
           tell(reachabilityProbe, context);

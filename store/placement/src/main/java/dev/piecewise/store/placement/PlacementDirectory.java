@@ -1,7 +1,5 @@
 package dev.piecewise.store.placement;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -18,7 +16,9 @@ import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One replica of the directory. While its table leads it runs a {@link DirectoryLeader}; otherwise
@@ -38,7 +38,8 @@ public final class PlacementDirectory implements Machine<Object> {
           ChangeRecord.class,
           TopologyTimelines.class,
           UnwitnessedChanges.class,
-          LoggedMarks.class, LoggedObservations.class,
+          LoggedMarks.class,
+          LoggedObservations.class,
           MarkHistory.class);
 
   private final Topology founding;
@@ -66,11 +67,11 @@ public final class PlacementDirectory implements Machine<Object> {
   }
 
   /** While it leads: the nodes that are to lead nothing. */
-public Map<Integer, Slowness> slowNodes() {
-return directoryLeader == null ? new TreeMap<>() : directoryLeader.slowNodes();
-}
+  public Map<Integer, Slowness> slowNodes() {
+    return directoryLeader == null ? new TreeMap<>() : directoryLeader.slowNodes();
+  }
 
-public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
+  public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
     return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
   }
 
@@ -92,7 +93,7 @@ public static Blueprint blueprint(Topology founding, PlacementSettings settings)
           directoryLeader.hear(reachabilityProbe);
       case Witness.Reply reply -> directoryLeader.hear(reply, context);
       case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load, context);
-case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
+      case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->
           directoryLeader.recall(fullTopology, context);
       case Resharding.Report report -> directoryLeader.hear(report, context);

@@ -37,11 +37,11 @@ public record PlacementSettings(
   public record Patience(int down, int dead, Optional<Integer> calm) {}
 
   /** A move keeps two nodes busy, so a large cluster repairs a whole rack at once. */
-int mostPlannedTasks(Topology topology) {
-return Math.clamp(topology.members().size() / 2, mostTasks / 2, 4 * mostTasks);
-}
+  int mostPlannedTasks(Topology topology) {
+    return Math.clamp(topology.members().size() / 2, mostTasks / 2, 4 * mostTasks);
+  }
 
-public static PlacementSettings production(
+  public static PlacementSettings production(
       int repairAfterSeconds, Optional<Integer> balanceAfterSeconds) {
     return new PlacementSettings(
         Duration.ofSeconds(1),

@@ -1,6 +1,5 @@
 package dev.piecewise.store.placement;
 
-import java.util.function.IntFunction;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The directory's leader on node 0, second by second, among hosts and shards that obey at once. */
 final class DrivenDirectory {
@@ -59,9 +59,9 @@ final class DrivenDirectory {
   final List<DiskMark> shownToOthers = new ArrayList<>();
 
   /** What each node reports each second, or null for nothing. */
-IntFunction<DirectoryProtocol.LoadReport> load;
+  IntFunction<DirectoryProtocol.LoadReport> load;
 
-/** To its table. */
+  /** To its table. */
   int writes;
 
   private final Queue<Sent> sent = new ArrayDeque<>();
@@ -79,12 +79,12 @@ IntFunction<DirectoryProtocol.LoadReport> load;
   }
 
   DrivenDirectory(int nodes, List<List<Integer>> shards, Optional<Integer> balanceAfterSeconds) {
-this(PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding(), balanceAfterSeconds);
-}
+    this(PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding(), balanceAfterSeconds);
+  }
 
-DrivenDirectory(Topology founding, Optional<Integer> balanceAfterSeconds) {
-settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
-    
+  DrivenDirectory(Topology founding, Optional<Integer> balanceAfterSeconds) {
+    settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
+
     topologyStore = new TopologyStore(1, founding, List.of(), settings);
     directoryLeader = new DirectoryLeader(topologyStore, settings);
     pass(1);
@@ -128,9 +128,9 @@ settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
       for (var clusterMember : chart().members()) {
         if (!dead.contains(clusterMember.id())) {
           if (load != null) {
-directoryLeader.hear(load.apply(clusterMember.id()), context);
-}
-long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
+            directoryLeader.hear(load.apply(clusterMember.id()), context);
+          }
+          long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
           directoryLeader.hear(
               new DirectoryProtocol.Heartbeat(
                   clusterMember.id(),

@@ -42,13 +42,25 @@ class ClusterSnapshotTest {
       var leading =
           List.of(
               new NodeReport.Replica(
-                  0, 1, true, NodeReport.Replica.State.CAUGHT_UP, true, 1, 0, 0, 0, 0, Map.of()));
+                  0,
+                  1,
+                  true,
+                  NodeReport.Replica.State.CAUGHT_UP,
+                  true,
+                  1,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  Map.of()));
       var report =
           new NodeReport(
               config.identity(),
               0,
               1,
               "",
+              null,
               0,
               0,
               true,
@@ -60,7 +72,10 @@ class ClusterSnapshotTest {
               GenerationState.FOUNDED,
               new PeerAddresses(Map.of(), Map.of()),
               null,
-              leading, null, Map.of(), null);
+              leading,
+              null,
+              Map.of(),
+              null);
       Object chart = comesBackEmpty ? TopologyReport.founding(config) : "no chart";
       Thread.startVirtualThread(() -> answer(node, report, chart));
 
@@ -89,7 +104,8 @@ class ClusterSnapshotTest {
   @Test
   void aFencedProcessIsNamedThoughThereIsNoLeader() {
     var knowing =
-        new NodeReport.Replica(0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, Map.of(0, 8L));
+        new NodeReport.Replica(
+            0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, 0, Map.of(0, 8L));
     Status status =
         survey(
                 List.of(),
@@ -237,6 +253,7 @@ class ClusterSnapshotTest {
         id,
         1,
         "",
+        null,
         0,
         0,
         true,
@@ -248,11 +265,14 @@ class ClusterSnapshotTest {
         GenerationState.FOUNDED,
         new PeerAddresses(Map.of(), Map.of()),
         null,
-        List.of(replicas), null, Map.of(), null);
+        List.of(replicas),
+        null,
+        Map.of(),
+        null);
   }
 
   private static NodeReport.Replica replica(int shard, boolean serving, State state) {
-    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, Map.of());
+    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, 0, Map.of());
   }
 
   private static void answer(ServerSocket node, Object... replies) {

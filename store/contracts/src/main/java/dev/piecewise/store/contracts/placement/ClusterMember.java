@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 import java.util.Optional;
+
 /**
  * A node of the cluster. Ids count from 0, and are never used again.
  *

@@ -15,6 +15,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TableModel;
+import dev.piecewise.store.participant.OrphanResolver;
 import dev.piecewise.store.participant.Reconciler;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
@@ -120,6 +121,13 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   boolean markedIdsStayUncertain() {
     return marked.stream().allMatch(this::isUncertain);
+  }
+
+  boolean guessedIdsAreUncertain() {
+    return progress().decisions().stream()
+        .filter(decision -> decision.basis() == OrphanResolver.Basis.GUESS)
+        .flatMap(decision -> decision.id().stream())
+        .allMatch(this::isUncertain);
   }
 
   private boolean isUncertain(Bytes id) {

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.ClusterMember.Addresses;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 /**
  * What every node of a cluster is told. The name, the first number of shards and which nodes first
  * held them or only coordinated are fixed at the founding, whatever placement has done since.
- * Addresses, zones and tuning may change between starts, and a node learns of those that have joined even
- * if they are not listed.
+ * Addresses, zones and tuning may change between starts, and a node learns of those that have
+ * joined even if they are not listed.
  *
  * @param nodes a node's id is its place in this list
  * @param founding null in the description from which a cluster is founded. A node then learns it
@@ -42,6 +42,7 @@ public record ClusterConfig(
    *     journal entry covers it
    * @param joined it came after the founding
    * @param removed it has left for good, and is listed only to keep its id taken
+   * @param http where it serves metrics and the status page, or null for nowhere
    * @param zone its failure domain, such as a rack, or null if it shares one with no other node
    */
   public record Member(
@@ -49,14 +50,18 @@ public record ClusterConfig(
       Address peer,
       boolean coordinatorOnly,
       boolean joined,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed, @JsonInclude(JsonInclude.Include.NON_NULL) String zone) {
-public Member {
-require(zone == null || (zone.matches("[^\\p{Cntrl},]{1,64}") && zone.equals(zone.strip())), "a zone's name has 1 to 64 characters, with no comma, and no space at either end");
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Address http,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String zone) {
+    public Member {
+      require(
+          zone == null || (zone.matches("[^\\p{Cntrl},]{1,64}") && zone.equals(zone.strip())),
+          "a zone's name has 1 to 64 characters, with no comma, and no space at either end");
       require(client != null && peer != null, "each node needs a client and a peer address");
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
-      this(client, peer, coordinatorOnly, joined, false, null);
+      this(client, peer, coordinatorOnly, joined, false, null, null);
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly) {
@@ -64,16 +69,20 @@ require(zone == null || (zone.matches("[^\\p{Cntrl},]{1,64}") && zone.equals(zon
     }
 
     public Member asJoined() {
-      return new Member(client, peer, coordinatorOnly, true, removed, zone);
+      return new Member(client, peer, coordinatorOnly, true, removed, http, zone);
     }
 
     public Member asRemoved() {
-      return new Member(client, peer, coordinatorOnly, joined, true, zone);
-}
+      return new Member(client, peer, coordinatorOnly, joined, true, http, zone);
+    }
 
-public Member inZone(String name) {
-return new Member(client, peer, coordinatorOnly, joined, removed, name);
-}
+    public Member withHttp(Address address) {
+      return new Member(client, peer, coordinatorOnly, joined, removed, address, zone);
+    }
+
+    public Member inZone(String name) {
+      return new Member(client, peer, coordinatorOnly, joined, removed, http, name);
+    }
 
     Addresses addresses() {
       return new Addresses(client.toString(), peer.toString(), Optional.ofNullable(zone));
@@ -96,8 +105,11 @@ return new Member(client, peer, coordinatorOnly, joined, removed, name);
         "the nodes that have joined come after the founders");
     nodes = List.copyOf(nodes);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULT);
-    require(founding != null || zonesOf(nodes).length() <= ZoneLayout.LONGEST, "the founders' zones are too many or too mixed: list the nodes zone by zone, in 100 zones at most");
-Integer asked = tuning.retentionSeconds();
+    require(
+        founding != null || zonesOf(nodes).length() <= ZoneLayout.LONGEST,
+        "the founders' zones are too many or too mixed: list the nodes zone by zone, in 100 zones"
+            + " at most");
+    Integer asked = tuning.retentionSeconds();
     if (founding != null && asked != null && asked != founding.retentionSeconds()) {
       throw new IllegalArgumentException(
           "the cluster's retention time was fixed at %d s when it was founded, so it cannot be %d s"
@@ -157,16 +169,16 @@ Integer asked = tuning.retentionSeconds();
   /** Where the shards were at the founding. */
   public ShardMap shardMap() {
     return InitialPlacement.spread(shards, founders(), foundingZones());
-}
+  }
 
-/** See {@link ZoneLayout}. */
-String foundingZones() {
-return founding == null ? zonesOf(nodes) : founding.zones();
-}
+  /** See {@link ZoneLayout}. */
+  String foundingZones() {
+    return founding == null ? zonesOf(nodes) : founding.zones();
+  }
 
-private static String zonesOf(List<Member> nodes) {
-return ZoneLayout.of(founders(nodes).stream().map(id -> nodes.get(id).zone()).toList());
-}
+  private static String zonesOf(List<Member> nodes) {
+    return ZoneLayout.of(founders(nodes).stream().map(id -> nodes.get(id).zone()).toList());
+  }
 
   public Topology foundingChart() {
     return chartOf(foundingNodes());
@@ -178,18 +190,20 @@ return ZoneLayout.of(founders(nodes).stream().map(id -> nodes.get(id).zone()).to
 
   /** The founding chart, with this many of the nodes. */
   Topology chartOf(int count) {
-boolean zoned = !foundingZones().equals(ZoneLayout.NONE);
+    boolean zoned = !foundingZones().equals(ZoneLayout.NONE);
     return Topology.founding(
         IntStream.range(0, count).mapToObj(id -> charted(id, zoned)).toList(),
         InitialPlacement.directory(founders(), foundingZones()),
         shardMap());
   }
 
-  private dev.piecewise.store.contracts.placement.ClusterMember charted(int id, boolean foundedInZones) {
+  private dev.piecewise.store.contracts.placement.ClusterMember charted(
+      int id, boolean foundedInZones) {
     Role role = node(id).coordinatorOnly() ? Role.COORDINATOR_ONLY : Role.HOLDER;
     // A zone that was given later enters the topology when its node reports it.
-Member founded = foundedInZones ? node(id) : node(id).inZone(null);
-return new dev.piecewise.store.contracts.placement.ClusterMember(id, ShardMap.FOUNDING, founded.addresses(), role);
+    Member founded = foundedInZones ? node(id) : node(id).inZone(null);
+    return new dev.piecewise.store.contracts.placement.ClusterMember(
+        id, ShardMap.FOUNDING, founded.addresses(), role);
   }
 
   /**
@@ -209,7 +223,9 @@ return new dev.piecewise.store.contracts.placement.ClusterMember(id, ShardMap.FO
                   ? !listed || node(charted.id()).coordinatorOnly()
                   : charted.role() == Role.COORDINATOR_ONLY,
               !listed || node(charted.id()).joined(),
-              removed || (listed && node(charted.id()).removed()), charted.addresses().zone().orElse(null));
+              removed || (listed && node(charted.id()).removed()),
+              listed ? node(charted.id()).http() : null,
+              charted.addresses().zone().orElse(null));
       if (listed) {
         updated.set(charted.id(), member);
       } else {
@@ -231,7 +247,8 @@ return new dev.piecewise.store.contracts.placement.ClusterMember(id, ShardMap.FO
       apart.add(
           it.removed() || taken.add(it.peer())
               ? it
-              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined()).inZone(it.zone()));
+              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined())
+                  .inZone(it.zone()));
     }
     return withNodes(apart);
   }
@@ -263,12 +280,23 @@ return new dev.piecewise.store.contracts.placement.ClusterMember(id, ShardMap.FO
   }
 
   public ClusterConfig withZone(int id, String zone) {
-var changed = new ArrayList<>(nodes);
-changed.set(id, node(id).inZone(zone));
-return withNodes(changed);
-}
+    var changed = new ArrayList<>(nodes);
+    changed.set(id, node(id).inZone(zone));
+    return withNodes(changed);
+  }
 
-public ClusterConfig withTuning(Tuning other) {
+  public ClusterConfig withHttp(int id, Address address) {
+    var changed = new ArrayList<>(nodes);
+    changed.set(id, node(id).withHttp(address));
+    return withNodes(changed);
+  }
+
+  /** As an earlier release would have described it. */
+  public ClusterConfig withoutHttp() {
+    return withNodes(nodes.stream().map(node -> node.withHttp(null)).toList());
+  }
+
+  public ClusterConfig withTuning(Tuning other) {
     return new ClusterConfig(name, shards, nodes, other, founding);
   }
 
