@@ -864,3 +864,10 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | `BootstrapTest.aFolderOfAnEarlierFoundingIsNeverMixedIn` | The machines' memory of their founding is deleted before the wrong folder is restored. Beside one rival, the node must now log that it waits, where it had to listen for clients | The peers must still refuse the folder by themselves. It now serves less |
 | `BootstrapTest.aForeignFolderDoesNotServeWhileNoOtherNodeHasSeenIt` | The same deletion | Every assertion is kept. Without it, the node exits before the witness is tested |
+
+## Monitoring
+
+| Test | Change |
+|---|---|
+| `VerbsTest` | The exact list of a node's fields in `status --json` has `http` too |
+| `NodeClassPathTest` | A node may load `prometheus-metrics-*.jar` |

@@ -12,6 +12,7 @@ import dev.piecewise.store.admin.Ports;
 import dev.piecewise.store.admin.Status;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Cluster;
+import dev.piecewise.store.server.node.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -67,6 +68,18 @@ public final class TestCluster implements AutoCloseable {
 
   public int port(int node) {
     return cluster.config().node(node).client().port();
+  }
+
+  public Address http(int node) {
+    return cluster.config().node(node).http();
+  }
+
+  public String log(int node) {
+    try {
+      return Files.readString(cluster.folder().log(node));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   public Path data(int node) {

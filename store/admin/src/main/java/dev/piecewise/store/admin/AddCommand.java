@@ -38,7 +38,12 @@ public final class AddCommand implements Callable<Integer> {
     if (count < 1 || count > MOST) {
       throw new Exit(Exit.BAD_INPUT, "add takes 1 to " + MOST + " nodes at a time.");
     }
-    ClusterConfig config = LocalCluster.add(where.folder(), count, coordinators).config();
+    ClusterFolder folder = where.folder();
+    ClusterConfig config;
+    try (var _ =
+        new Progress(spec.commandLine().getErr(), () -> ClusterProgress.ofStart(folder, false))) {
+      config = LocalCluster.add(folder, count, coordinators).config();
+    }
     for (int id = config.nodes().size() - count; id < config.nodes().size(); id++) {
       spec.commandLine().getOut().printf("Node %d answers on %s.%n", id, config.node(id).client());
     }

@@ -45,8 +45,21 @@ final class ChangeOptions {
 
   /** Returns once the change has been made, and says so. */
   int make(List<?> words, Function<ChangeReport, String> sentence) throws InterruptedException {
+    return make(words, sentence, ClusterProgress::ofChanges);
+  }
+
+  int make(
+      List<?> words,
+      Function<ChangeReport, String> sentence,
+      Function<ClusterSnapshot, Optional<String>> news)
+      throws InterruptedException {
     ClusterSnapshot before = ClusterSnapshot.of(target.config());
-    ChangeReport changeReport = new ChangeSubmission(words, target.secret()).put(before, timeout);
+    ChangeReport changeReport;
+    try (var _ =
+        new Progress(
+            spec.commandLine().getErr(), () -> news.apply(ClusterSnapshot.of(before.config())))) {
+      changeReport = new ChangeSubmission(words, target.secret()).put(before, timeout);
+    }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(changeReport));

@@ -27,6 +27,9 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     return undo
         ? change.make(List.of("UNDRAIN", node), _ -> "Node " + node + " is not drained.")
-        : change.make(List.of("DRAIN", node), _ -> "Node " + node + " holds no replicas.");
+        : change.make(
+            List.of("DRAIN", node),
+            _ -> "Node " + node + " holds no replicas.",
+            cluster -> ClusterProgress.ofDrain(node, cluster));
   }
 }

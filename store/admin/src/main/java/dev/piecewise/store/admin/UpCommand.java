@@ -1,6 +1,7 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.KeySource;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -24,8 +25,14 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    LocalCluster cluster =
-        LocalCluster.up(where.folder(), shape, load.source(), LocalCluster.Tenure.UNTIL_STOPPED);
+    ClusterFolder folder = where.folder();
+    Optional<KeySource> keys = load.source();
+    LocalCluster cluster;
+    try (var _ =
+        new Progress(
+            spec.commandLine().getErr(), () -> ClusterProgress.ofStart(folder, keys.isPresent()))) {
+      cluster = LocalCluster.up(folder, shape, keys, LocalCluster.Tenure.UNTIL_STOPPED);
+    }
     ClusterConfig config = cluster.config();
     spec.commandLine()
         .getOut()

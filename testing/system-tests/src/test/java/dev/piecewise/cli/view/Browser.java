@@ -2,13 +2,17 @@ package dev.piecewise.cli.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.wire.Programs;
 import java.io.File;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -19,10 +23,10 @@ import org.openqa.selenium.logging.LogType;
 /**
  * Headless Chromium. Closing it demands that no page raised an error, or tried to load anything.
  */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private final ChromeDriver driver;
 
-  Browser() {
+  public Browser() {
     Programs.require("chromium", "chromium");
     Programs.require("chromedriver", "chromium-driver");
     var options =
@@ -48,24 +52,39 @@ final class Browser implements AutoCloseable {
         .toFile();
   }
 
-  void open(Path page) {
-    driver.get(page.toUri().toString());
+  public void open(Path page) {
+    open(page.toUri());
   }
 
-  void press(CharSequence... keys) {
+  public void open(URI page) {
+    driver.get(page.toString());
+  }
+
+  /** Returns once a script has made such an element. */
+  public void await(String selector) {
+    driver.manage().timeouts().implicitlyWait(TestCluster.PATIENCE);
+    driver.findElement(By.cssSelector(selector));
+    driver.manage().timeouts().implicitlyWait(Duration.ZERO);
+  }
+
+  public byte[] screenshot() {
+    return driver.getScreenshotAs(OutputType.BYTES);
+  }
+
+  public void press(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();
   }
 
-  void click(String selector) {
+  public void click(String selector) {
     driver.findElement(By.cssSelector(selector)).click();
   }
 
   /** What a reader can see of the first such element. */
-  String text(String selector) {
+  public String text(String selector) {
     return driver.findElement(By.cssSelector(selector)).getText();
   }
 
-  List<WebElement> all(String selector) {
+  public List<WebElement> all(String selector) {
     return driver.findElements(By.cssSelector(selector));
   }
 

@@ -163,6 +163,7 @@ function draw(survey) {
   drawProblems();
   drawMap("node", cluster.nodes);
   drawMap("shard", cluster.shards);
+  drawTables();
   document.querySelector("main").hidden = false;
 }
 
@@ -178,4 +179,5 @@ async function refresh() {
   setTimeout(refresh, REFRESH_MILLIS);
 }
 
+byId("filter").oninput = drawTables;
 refresh();
