@@ -871,3 +871,8 @@ and that is the promise which the patch's header names.
 |---|---|
 | `VerbsTest` | The exact list of a node's fields in `status --json` has `http` too |
 | `NodeClassPathTest` | A node may load `prometheus-metrics-*.jar` |
+# A pause that had not begun
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `DefaultSettingsTest.norDoesAPipelineOfIoredis` | After `SIGSTOP`, its script waits until every thread of the node has stopped | The assertions and times are the same. On three crowded cores the old script failed in 4 runs of 25: the node took the `SET` before it stopped, and rightly answered `OK` or `-INDOUBT`. The key was right each time. The new one failed in none of 22 |

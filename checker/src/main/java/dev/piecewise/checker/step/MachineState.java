@@ -2,6 +2,8 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Violation.Kind;
+import dev.piecewise.checker.module.PrimitivePiece;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.checker.value.Values;
@@ -15,6 +17,7 @@ import dev.piecewise.machine.Spontaneous;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Everything at one address: the machine if one is running, its reminders and its disk. */
@@ -38,6 +41,9 @@ public final class MachineState {
   boolean awaitsStart;
   final List<Armed> armed = new ArrayList<>();
 
+  /** Null unless the machine is built from drawn settings. */
+  Draw draw;
+
   /** Null until it is used. */
   private SimulatedDisk simulatedDisk;
 
@@ -49,7 +55,13 @@ public final class MachineState {
 
   /** As it is before the first step. */
   public static MachineState initial(ClosedSystem closedSystem, AddressOwner home) {
+    return initial(closedSystem, home, null);
+  }
+
+  /** The same in a run that has drawn its settings, unless the draw is null. */
+  public static MachineState initial(ClosedSystem closedSystem, AddressOwner home, Draw draw) {
     var machineState = new MachineState();
+    machineState.draw = home.binding().drawn().isPresent() ? draw : null;
     if (home.root != null) {
       machineState.simulatedDisk = new SimulatedDisk(home.root.disk());
       if (home.root.boots()) {
@@ -74,7 +86,7 @@ public final class MachineState {
     if (machine != null) {
       return;
     }
-    Supplier<Machine<?>> factory = () -> home.binding().factory().apply(home.address());
+    Supplier<Machine<?>> factory = () -> factoryOf(home.binding()).apply(home.address());
     var userCallback =
         new UserCallback(
             () -> "the factory of " + home.address().face(),
@@ -90,6 +102,23 @@ public final class MachineState {
       home.vetted = true;
     }
     awaitsStart = OVERRIDES_START.get(machine.getClass());
+  }
+
+  private Function<Ref<?>, ? extends Machine<?>> factoryOf(PrimitivePiece.Binding binding) {
+    return draw == null ? binding.factory() : binding.drawn().orElseThrow().apply(draw).factory();
+  }
+
+  boolean isShortOfMemory() {
+    return draw != null && draw.number() % 2 == 1;
+  }
+
+  boolean willBeReminded() {
+    for (Armed each : armed) {
+      if (each.urgency != StepInput.Urgency.SUSPICION) {
+        return true;
+      }
+    }
+    return simulatedDisk != null && simulatedDisk.isSyncing();
   }
 
   private static void requireUnshared(Object one, Object another, String piece) {

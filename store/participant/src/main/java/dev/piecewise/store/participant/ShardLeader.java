@@ -18,7 +18,6 @@ import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,7 +71,7 @@ final class ShardLeader {
       ShardMap map,
       Table.BecameLeader leadership,
       String fetcher,
-      Collection<Bytes> uncertainIds,
+      ListedIds listedIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
     long reign = leadership.reign();
@@ -120,7 +119,7 @@ final class ShardLeader {
             participantSettings);
     uncertainOutcomes =
         new UncertainOutcomes(
-            writePipeline, slotOwnership, rowCache, keyspace, uncertainIds, pageRows);
+            writePipeline, slotOwnership, rowCache, keyspace, listedIds, pageRows);
     prepareHandler =
         new PrepareHandler(
             writePipeline,
@@ -421,6 +420,17 @@ final class ShardLeader {
     moveOn(context);
   }
 
+  void markUncertain(List<Bytes> ids, Context context) {
+    uncertainOutcomes.add(ids);
+    if (isServing()) {
+      moveOn(context);
+    }
+  }
+
+  boolean isMarking() {
+    return isServing() && !uncertainOutcomes.isIdle();
+  }
+
   void take(Backup.Request request, Context context) {
     if (shardAdmission.hasRoomToResolve()) {
       backupHandler.take(request);
@@ -445,7 +455,7 @@ final class ShardLeader {
     deferredVoteReplies.written(number, context);
     rowCache.written(number, changes.keySet());
     splitSender.written(number, changes.values());
-    uncertainOutcomes.written(number);
+    uncertainOutcomes.written(number, context);
     moveHandler.written(number, context);
     moveOn(context);
   }

@@ -1,6 +1,7 @@
 package dev.piecewise.store.coordinator.checks;
 
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -115,7 +116,13 @@ public final class CoordinatorPieces {
       List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
     return Piece.real("coordinator")
         .bind(Coordinator.blueprint(map, coordinatorSettings))
+        .obeying(CoordinatorRules::new)
+        .drawnAs(draw -> Coordinator.blueprint(map, drawn(draw, coordinatorSettings)))
         .start(addresses.toArray(Ref<?>[]::new));
+  }
+
+  private static CoordinatorSettings drawn(Draw draw, CoordinatorSettings declared) {
+    return draw.mixOf(List.of(declared, HASTY, PATIENT, CoordinatorSettings.production()));
   }
 
   /** What a model stands for: coordinators on models of two shards, with the same keys. */

@@ -16,6 +16,7 @@ public final class ReplicationChecks implements Suite {
     return Stream.of(
             RaftRandomChecks.all(),
             RaftExhaustiveChecks.all(),
+            OutageChecks.all(),
             DamageChecks.all(),
             DemotionChecks.all(),
             RetirementChecks.all(),
