@@ -56,6 +56,14 @@ public final class NodeCommand implements Callable<Integer> {
   private Path data;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Its failure domain, such as a rack. Default: its \"zone\" in the description. A founding"
+              + " goes by the description alone, and replicas are then moved to suit this.")
+  private String zone;
+
+  @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
       description =
@@ -110,9 +118,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
         names = "--member",
-        paramLabel = "CLIENT,PEER",
+        paramLabel = "CLIENT,PEER[,ZONE]",
         required = true,
-        description = "A node's two addresses, each HOST:PORT. Once for each node, in order.")
+        description =
+            "A node's two addresses, each HOST:PORT, and its zone. Once for each node, in order.")
     List<String> members;
 
     /**
@@ -134,11 +143,12 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   static Member member(String addresses, boolean coordinatorOnly) {
-    String[] both = addresses.split(",", -1);
-    if (both.length != 2) {
+    String[] parts = addresses.split(",", -1);
+    if (parts.length != 2 && parts.length != 3) {
       throw new IllegalArgumentException("'" + addresses + "' is not CLIENT,PEER");
     }
-    return new Member(Address.parse(both[0]), Address.parse(both[1]), coordinatorOnly);
+    return new Member(Address.parse(parts[0]), Address.parse(parts[1]), coordinatorOnly)
+        .inZone(parts.length == 3 ? parts[2] : null);
   }
 
   @Override
@@ -160,7 +170,8 @@ public final class NodeCommand implements Callable<Integer> {
             : joining
                 .idIn(config)
                 .orElseThrow(() -> new Exit(Exit.BAD_INPUT, data + " is another node's folder."));
-    Member self = Exit.onBadInput(() -> config.node(id));
+    Member self =
+        Exit.onBadInput(() -> zone == null ? config.node(id) : config.node(id).inZone(zone));
     Address httpAddress = http == null ? self.http() : Exit.onBadInput(() -> Address.parse(http));
     var out = spec.commandLine().getOut();
     if (!found && load.source().isPresent()) {
@@ -206,7 +217,7 @@ public final class NodeCommand implements Callable<Integer> {
       return Exit.HELD;
     }
     ConfigSource configSource = joining == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
-    ClusterConfig running = founded.get().withHttp(id, httpAddress);
+    ClusterConfig running = founded.get().withHttp(id, httpAddress).withZone(id, self.zone());
     NodeSupervisor.keep(
         data,
         onFailure -> {

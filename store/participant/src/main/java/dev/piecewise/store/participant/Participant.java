@@ -76,6 +76,15 @@ public final class Participant implements Machine<Object> {
       long permanentIds,
       long keys) {}
 
+  /**
+   * For operators: an attempt that holds keys here, and about which other shards have had to be
+   * asked.
+   *
+   * @param id the client's, if it gave one
+   * @param awaited the slots of the parts whose votes are not known
+   */
+  public record InDoubt(Optional<Bytes> id, List<Bytes> keys, List<Integer> awaited) {}
+
   private final int shard;
   private final Optional<SlotRange> foundedWith;
   private final ParticipantSettings participantSettings;
@@ -148,6 +157,10 @@ public final class Participant implements Machine<Object> {
 
   public Status status() {
     return shardLeader == null ? new Status(false, 0, 0, 0, 0, 0, 0) : shardLeader.status();
+  }
+
+  public List<InDoubt> oldestInDoubt(int most) {
+    return shardLeader == null ? List.of() : shardLeader.oldestInDoubt(most);
   }
 
   /** The slots for which it answers requests now, if any. */
@@ -315,7 +328,10 @@ public final class Participant implements Machine<Object> {
     switch (message) {
       case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
           context.mark("attempt names an unchecked shard");
-      case Shard.Request request -> shardLeader.take(request, context);
+      case Shard.Request request -> {
+        context.observe(context.self(), request);
+        shardLeader.take(request, context);
+      }
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);

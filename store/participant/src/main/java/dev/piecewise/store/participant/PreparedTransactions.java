@@ -169,6 +169,23 @@ final class PreparedTransactions {
         .toList();
   }
 
+  List<Participant.InDoubt> oldestInDoubt(int most) {
+    return holders.values().stream()
+        .filter(it -> it.gap > 0 || it.awaitsItsTurn())
+        .limit(most)
+        .map(
+            holder -> {
+              Reconciliation.Orphan it = describe(holder);
+              List<Integer> awaited =
+                  it.slots().stream()
+                      .filter(
+                          slot -> !slotOwnership.owns(slot) && !holder.peerVotes.containsKey(slot))
+                      .toList();
+              return new Participant.InDoubt(it.id(), it.keys(), awaited);
+            })
+        .toList();
+  }
+
   /** The client's id, if the attempt holds keys here and its part claims or names one. */
   Optional<Bytes> idOf(AttemptId attemptId) {
     Holder holder = holders.get(attemptId);

@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,6 +33,8 @@ final class DirectoryLeader {
   private final PlacementSettings settings;
   private final TopologyStore topologyStore;
   private final NodeLiveness nodeLiveness;
+  private final SlowNodes slowNodes;
+  private final ShardWeights shardWeights;
   private final TaskMonitor tasks;
   private final SurplusReplicaHolders surplusReplicaHolders;
   private final ChangeValidator changeValidator;
@@ -62,13 +65,21 @@ final class DirectoryLeader {
     changeValidator =
         new ChangeValidator(topologyStore, nodeLiveness, tasks, surplusReplicaHolders, settings);
     reshardingExecutor = new ReshardingExecutor(topologyStore, nodeLiveness, tasks, settings);
-    movePlanner = new MovePlanner(topologyStore, nodeLiveness, tasks, settings);
+    slowNodes = new SlowNodes(settings.patience());
+    shardWeights =
+        new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
+    movePlanner =
+        new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
     reportedMarks = new ReportedMarks(topologyStore);
     witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
   }
 
   Optional<String> witnessProblem() {
     return witnessWriter.problem();
+  }
+
+  Map<Integer, Slowness> slowNodes() {
+    return slowNodes.all();
   }
 
   void begin(Context context) {
@@ -145,6 +156,11 @@ final class DirectoryLeader {
       topologyStore.put(topologyTimelines);
       topologyStore.flush(context);
     }
+  }
+
+  void hear(DirectoryProtocol.LoadReport load, Context context) {
+    slowNodes.hear(load, context);
+    shardWeights.hear(load);
   }
 
   void hear(DirectoryProtocol.StrayTables strays) {
@@ -274,6 +290,9 @@ final class DirectoryLeader {
       case RESEND -> order(context);
       case TICK -> {
         nodeLiveness.tick(topologyStore.draft().members().size());
+        slowNodes.tick(nodeLiveness::isDead);
+        shardWeights.tick(topologyStore.draft(), context);
+        topologyStore.put(LoggedObservations.of(nodeLiveness.silences(), shardWeights.hot()));
         movePlanner.tick();
         tasks.tick(context);
         witnessWriter.tick();
