@@ -57,9 +57,9 @@ final class LeaderRules {
     if (after.committed().index() > before.committed().index()) {
       checkCommit(step, before.status(), after);
     }
-    
+
     step.forEachSent((_, message) -> checkSent(step, message, before.status(), after));
-checkMembers(step, before.status().members(), after.status());
+    checkMembers(step, before.status().members(), after.status());
   }
 
   /** An entry that commits may clear a suspect, whose answers then count for the later ones. */
@@ -167,7 +167,8 @@ checkMembers(step, before.status().members(), after.status());
               Map.copyOf(answers));
       case Log.MembersChanged changed ->
           step.require(
-              areSame(then.members().assigned(), changed.members()) && then.members().outgoing().isEmpty()
+              areSame(then.members().assigned(), changed.members())
+                  && then.members().outgoing().isEmpty()
                   && now.commitIndex() >= membersIndex,
               "a change of members is answered once its final configuration has committed",
               changed);
