@@ -28,7 +28,15 @@ public record Result(
     Optional<Violation> violation,
     Optional<Path> trace) {
 
-  /** A report for people. */
+  /** In a summary, what follows this was not reached. */
+public static final String PARTIAL = "partial: the time ended before ";
+
+/** Whether it is a sample that has not reached all of its check's goals. */
+public boolean isPartial() {
+  return verdict.passed() && summary.contains(PARTIAL);
+}
+
+/** A report for people. */
   public String report() {
     var text =
         new StringBuilder(

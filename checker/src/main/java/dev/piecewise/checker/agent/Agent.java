@@ -1,5 +1,6 @@
 package dev.piecewise.checker.agent;
 
+import java.lang.instrument.ClassFileTransformer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.instrument.Instrumentation;
@@ -73,7 +74,13 @@ public final class Agent {
     }
   }
 
-  /** A lookup that can reach every member of every class. */
+  /** Changes the classes that are loaded from now on, before they get the agent's own hooks. */
+public static void transformFirst(ClassFileTransformer transformer) {
+  install();
+  instrumentation.addTransformer(transformer, false);
+}
+
+/** A lookup that can reach every member of every class. */
   public static MethodHandles.Lookup trustedLookup() {
     install();
     return trusted;

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * Puts instructions into a method. They must not branch, and must leave the operand stack's types
  * as they were. The method's stack maps then stay right, and no class is loaded to work them out.
  */
-interface MethodEdit {
+public interface MethodEdit {
   ClassFile CLASS_FILES =
       ClassFile.of(
           ClassFile.StackMapsOption.DROP_STACK_MAPS,

@@ -33,6 +33,7 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
               "java/lang/(ClassLoader|Module)\\..*",
               "java/lang/invoke/MethodHandles\\$Lookup\\.findClass",
               "java/io/ObjectInputStream\\..*",
+"java/lang/Stack[\\w$]+\\.getLineNumber",
               "java/util/(ServiceLoader|ResourceBundle)\\..*"));
 
   private static final Pattern OUTSIDE_INPUT =
@@ -60,7 +61,7 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
           "java/util/((Date|GregorianCalendar|Random|SplittableRandom)\\.<init>\\(\\)V"
               + "|Collections\\.shuffle\\(Ljava/util/List;\\)V)");
 
-  static ClassDependencies of(byte[] bytes) {
+  static ClassDependencies of(byte[] bytes, CodeHashes hashes) {
     var names = new TreeSet<String>();
     String lookup = null;
     String outsideInput = null;
@@ -84,6 +85,6 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
         default -> {}
       }
     }
-    return new ClassDependencies(Hashes.of(bytes), names, lookup, outsideInput);
+    return new ClassDependencies(hashes.of(bytes), names, lookup, outsideInput);
   }
 }

@@ -42,6 +42,7 @@ public final class CodeFingerprints {
 
   private final ClassLoader loader;
   private final ClassPath classPath;
+private final CodeHashes hashes;
   private final Map<String, ClassDependencies> facts = new ConcurrentHashMap<>();
 
   /** The checker's own reflection is on classes that the suite names, and its clock is effort. */
@@ -51,14 +52,23 @@ public final class CodeFingerprints {
 
   /** Reads each class once, so a later change shows only to a new instance. */
   public CodeFingerprints(ClassLoader loader, ClassPath classPath) {
-    this.loader = loader;
+this(loader, classPath, new CodeHashes(Map.of()));
+}
+
+private CodeFingerprints(ClassLoader loader, ClassPath classPath, CodeHashes hashes) {
+this.hashes = hashes;
+this.loader = loader;
     this.classPath = classPath;
     checker = reachableFrom(DefaultCheckEngine.class, TimeSlicedRunner.class, VerdictCache.class);
   }
 
   /** For the classes of this process. */
   public static CodeFingerprints ofThisProcess() {
-    return new CodeFingerprints(CodeFingerprints.class.getClassLoader(), ClassPath.ofThisProcess());
+    return ofThisProcess(new CodeHashes(Map.of()));
+}
+
+public static CodeFingerprints ofThisProcess(CodeHashes hashes) {
+return new CodeFingerprints(CodeFingerprints.class.getClassLoader(), ClassPath.ofThisProcess(), hashes);
   }
 
   public Fingerprint of(Class<? extends Suite> suite) {
@@ -136,7 +146,7 @@ public final class CodeFingerprints {
       return ClassDependencies.ABSENT;
     }
     try (InputStream bytes = loader.getResourceAsStream(name + ".class")) {
-      return ClassDependencies.of(bytes.readAllBytes());
+      return ClassDependencies.of(bytes.readAllBytes(), hashes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -36,7 +36,10 @@ final class CheckSession {
   /** A random run that the model was not found to explain, nor shown not to. Or null. */
   volatile SearchInconclusive unexplained;
 
-  /** How many deep searches have begun, so that each gets other seeds. */
+  /** Whether runs begin again from the steps that pass probes. */
+boolean aims;
+
+/** How many deep searches have begun, so that each gets other seeds. */
   int searches;
 
   private volatile SubsetAutomaton subsetAutomaton;

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import dev.piecewise.checker.agent.WatchedThread;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
@@ -43,7 +44,10 @@ final class RunBatch {
   /** The share of runs that have no faults for a while at first. */
   private static final double SPARED = 0.6;
 
-  private static final double AFTERSHOCK = 0.5;
+  /** The share of restarts that begin at the edit, once a run has reached it. */
+private static final double AT_THE_EDIT = 0.6;
+
+private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
 
   private static final List<Limit> BUDGETS =
@@ -60,7 +64,10 @@ final class RunBatch {
   /** One for each aspect of novelty. Empty if no run restarts. */
   private final List<RareStates> rare;
 
-  private long attempts;
+  /** The states just after steps through edited lines, by the branches that they took there. */
+private final RareStates edited = new RareStates();
+
+private long attempts;
   private long freshRuns;
   private long freshSteps;
   private long restartedSteps;
@@ -82,7 +89,8 @@ final class RunBatch {
     for (long run = first; run < end && !owner.isOver(); run++) {
       checkSession.limitAcceptor();
       RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
-      if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
+      from = edited.size() > 0 && random.nextDouble() < AT_THE_EDIT ? edited : from;
+if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
         restart(from.pick(random));
       } else {
         begin(run);
@@ -210,7 +218,8 @@ final class RunBatch {
     }
     StateNovelty stateNovelty = rare.isEmpty() ? null : new StateNovelty(world);
     int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
-    do {
+    WatchedThread.takeProbesPassed();
+do {
       if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
         checkSession.resourceLimits.takeTurn();
         if (checkSession.resourceLimits.isTimeUp()) {
@@ -285,5 +294,9 @@ final class RunBatch {
     for (int each = 0; each < kinds.length; each++) {
       rare.get(each).visit(kinds[each], attempts, way, spent);
     }
+long probes = checkSession.aims ? WatchedThread.takeProbesPassed() : 0;
+if (probes != 0) {
+  edited.visit(StepFeatures.mix(probes, kinds[StateNovelty.Aspect.CHANGE.ordinal()]), attempts, way, spent);
+}
   }
 }

@@ -1,5 +1,9 @@
 package dev.piecewise.checker.search;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
+import dev.piecewise.checker.aim.Probes;
+import dev.piecewise.checker.aim.Aim;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
@@ -25,7 +29,9 @@ public final class TimeSlicedRunner {
   private static final double USUAL_STEPS = 400;
   private static final double HEAVIEST = 3;
 
-  /** How many exhaustive searches may be at their memory limit together. */
+  private static final long AIM_PERIOD_MILLIS = 100;
+
+/** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;
 
   /** A check, and how to run it. Its threads, time and memory are those of the whole agenda. */
@@ -38,10 +44,16 @@ public final class TimeSlicedRunner {
 
   private final List<Item> items;
   private final Duration time;
+private final int threads;
   private final CpuScheduler cpuScheduler;
   private final Runnable onViolation;
   private final long startNanos = System.nanoTime();
   private final int deep;
+
+/** Null unless probes are counted. */
+private Probes probes;
+
+private Checker.Policy policy = Checker.Policy.PLAIN;
 
   /**
    * Starts the clock.
@@ -53,6 +65,7 @@ public final class TimeSlicedRunner {
       List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
     this.items = items;
     this.time = time;
+this.threads = threads;
     cpuScheduler = new CpuScheduler(threads);
     onViolation =
         () -> {
@@ -64,14 +77,35 @@ public final class TimeSlicedRunner {
     deep = (int) items.stream().filter(item -> item.check.search().samples()).count();
   }
 
-  /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
+  /** Counts the probes that each check passes. */
+public void count(Probes installed) {
+  probes = installed;
+}
+
+/** Lets a check that the clock ends before its goals be a sample, which says so. */
+public void allowPartialSamples() {
+  policy = new Checker.Policy(true, policy.aims());
+}
+
+/** Gives most of the time to the checks, and to the runs, that pass some probes. */
+public void aimAt(Probes edited) {
+  count(edited);
+  policy = new Checker.Policy(policy.allowsPartial(), true);
+}
+
+/** Tells of each result as it comes, one at a time, and returns them in the items' order. */
   public List<Result> run(Consumer<Result> listener) {
     var results = new ArrayList<CompletableFuture<Result>>();
-    try (var supervisors = Executors.newCachedThreadPool()) {
-      for (Item item : items) {
-        results.add(CompletableFuture.supplyAsync(() -> run(item, listener), supervisors));
-      }
-    }
+    List<CpuScheduler.Share> shares = items.stream().map(this::shareOf).toList();
+try (var aiming = Executors.newSingleThreadScheduledExecutor(); var supervisors = Executors.newCachedThreadPool()) {
+  if (policy.aims()) {
+    keepAiming(shares, aiming);
+  }
+  for (Item item : items) {
+    CpuScheduler.Share share = shares.get(results.size());
+    results.add(CompletableFuture.supplyAsync(() -> run(item, share, listener), supervisors));
+  }
+}
     try {
       return results.stream().map(CompletableFuture::join).toList();
     } catch (CompletionException wrapper) {
@@ -79,7 +113,27 @@ public final class TimeSlicedRunner {
     }
   }
 
-  private Duration timeLeft() {
+  private CpuScheduler.Share shareOf(Item item) {
+  CpuScheduler.Share share = cpuScheduler.new Share(weightOf(item.check.search()));
+  if (probes != null) {
+    share.countProbesIn(probes.hitsOf(item.check.name()));
+  }
+  return share;
+}
+
+/** In the second half, each check that has yet to reach its goals gets its even share after all. */
+private void keepAiming(List<CpuScheduler.Share> shares, ScheduledExecutorService aiming) {
+  var aim = new Aim(probes);
+  for (int index = 0; index < items.size(); index++) {
+    aim.add(items.get(index).check.name(), items.get(index).options.suite(), shares.get(index));
+  }
+  aim.update(0);
+  double evenSeconds = time.toMillis() / 1e3 * threads / items.size();
+  Runnable update = () -> aim.update(timeLeft().compareTo(time.dividedBy(2)) < 0 ? evenSeconds : 0);
+  var _ = aiming.scheduleWithFixedDelay(update, 0, AIM_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+}
+
+private Duration timeLeft() {
     return time.minusNanos(System.nanoTime() - startNanos);
   }
 
@@ -92,19 +146,18 @@ public final class TimeSlicedRunner {
     };
   }
 
-  private Result run(Item item, Consumer<Result> listener) {
+  private Result run(Item item, CpuScheduler.Share share, Consumer<Result> listener) {
     boolean samples = item.check.search().samples();
     Options all = item.options;
     // A search is quickest for its cores on one thread, so it has only enough to keep them busy.
-    int threads = Math.ceilDiv(all.threads() * (samples ? 2 : 1), samples ? deep : items.size());
+    int wanted = Math.ceilDiv(all.threads() * (samples ? 2 : 1), samples ? deep : items.size());
     Options own =
-        all.threads(Math.min(threads, all.threads()))
+        all.threads(Math.min(wanted, all.threads()))
             .time(timeLeft())
             .memoryBytes(
                 all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
-    CpuScheduler.Share share = cpuScheduler.new Share(weightOf(item.check.search()));
-    try {
-      var checker = new Checker(item.check, own, share, onViolation);
+    try { var checker = new Checker(item.check, own, share, onViolation);
+checker.policy = policy;
       Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
         listener.accept(result);

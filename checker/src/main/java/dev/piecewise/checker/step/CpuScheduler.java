@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.agent.ProbeHits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,7 +41,9 @@ public final class CpuScheduler {
   public final class Share {
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
-    private long usedNanos;
+    private volatile double emphasis = 1;
+private volatile ProbeHits hits;
+private long usedNanos;
 
     public Share(double weight) {
       this.weight = weight;
@@ -51,7 +54,21 @@ public final class CpuScheduler {
       favoured = behind;
     }
 
-    public double usedSeconds() {
+    public boolean isBehind() {
+  return favoured.getAsBoolean();
+}
+
+/** Multiplies its weight, from the next turn that is dealt. */
+public void emphasize(double factor) {
+  emphasis = factor;
+}
+
+/** Has the threads that take its turns count the probes that they pass. */
+public void countProbesIn(ProbeHits counts) {
+  hits = counts;
+}
+
+public double usedSeconds() {
       synchronized (CpuScheduler.this) {
         return usedNanos / 1e9;
       }
@@ -73,6 +90,7 @@ public final class CpuScheduler {
         }
         next.dealt.acquireUninterruptibly();
         searchWorker.turn = next;
+searchWorker.countProbesIn(hits);
       }
     }
   }
@@ -89,7 +107,11 @@ public final class CpuScheduler {
       this.share = share;
     }
 
-    /** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
+    private double rank() {
+return (share.usedNanos + SHORTEST_NANOS) / (weight * share.emphasis);
+}
+
+/** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
     private void begin() {
       long nanos = Math.clamp((long) (GROWTH * share.usedNanos), SHORTEST_NANOS, LONGEST_NANOS);
       share.usedNanos += nanos;
@@ -113,7 +135,7 @@ public final class CpuScheduler {
     for (; free > 0 && !waiting.isEmpty(); free--) {
       Turn next =
           Collections.min(
-              waiting, Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
+              waiting, Comparator.comparingDouble(Turn::rank));
       waiting.remove(next);
       next.begin();
     }

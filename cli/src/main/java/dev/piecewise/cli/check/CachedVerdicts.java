@@ -1,5 +1,6 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.cache.CodeHashes;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Check;
@@ -37,14 +38,18 @@ final class CachedVerdicts {
   /** Null until it is needed: under --all, a search need not wait for it. */
   private CodeFingerprints codeFingerprints;
 
+private CodeHashes codeHashes;
+
   CachedVerdicts(Path folder, Consumer<String> say) {
     verdictCache = new VerdictCache(folder);
     this.say = say;
   }
 
   private synchronized CodeFingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
-    codeFingerprints =
-        codeFingerprints == null ? CodeFingerprints.ofThisProcess() : codeFingerprints;
+    if (codeFingerprints == null) {
+codeHashes = verdictCache.codeHashes();
+codeFingerprints = CodeFingerprints.ofThisProcess(codeHashes);
+}
     return bySuite.computeIfAbsent(suite, codeFingerprints::of);
   }
 
@@ -98,7 +103,10 @@ final class CachedVerdicts {
       return;
     }
     try {
-      for (int index : codes.keySet()) {
+if (!codes.isEmpty()) {
+verdictCache.keep(codeHashes);
+}
+for (int index : codes.keySet()) {
         noteChanges(results.get(index), codes.get(index));
         verdictCache.learn(
             results.get(index), codes.get(index), given, reachedBy(entries.get(index)));
@@ -122,7 +130,14 @@ final class CachedVerdicts {
     }
   }
 
-  /** For a check that has failed, if it has ever passed here. */
+  /** The classes on which the suites of some checks are known to depend. */
+Set<String> classesOf(List<Catalogue.Entry> entries) {
+  var classes = new HashSet<String>();
+  entries.forEach(entry -> codeOf(entry).ifPresent(code -> classes.addAll(code.classes().keySet())));
+  return classes;
+}
+
+/** For a check that has failed, if it has ever passed here. */
   Optional<ChangesSincePass> changesOf(Check check) {
     return Optional.ofNullable(changes.get(check.name()));
   }

@@ -1,5 +1,11 @@
 package dev.piecewise.cli.check;
 
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.cache.ClassPath;
+import dev.piecewise.checker.aim.Probes;
+import dev.piecewise.checker.aim.Edit;
+import java.util.stream.IntStream;
+import java.util.Set;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -53,7 +59,10 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   /** With this much for all threads together, the usual exhaustive searches finish early on. */
   private static final Duration LONG_TIME = Duration.ofHours(2);
 
-  @Parameters(
+  /** With a larger share of partial samples, the time was too short for a verdict on all checks. */
+private static final double MOST_PARTIAL = 1 / 3.0;
+
+@Parameters(
       paramLabel = "NAME",
       description = "A check, a plan, or the first part of checks' names.")
   private List<String> names = List.of();
@@ -148,7 +157,20 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
-  private volatile boolean calledOff;
+  /**
+ * Shows what no check reaches. It is off since counting slows every search, and nothing can be
+ * recalled. Turn it on after adding code or checks. See journal/step-rules.md.
+ */
+@Option(names = "--branches", split = ",", paramLabel = "PACKAGE", description = "Run the checks anew, and list the branches of these packages that none takes.")
+private Set<String> branches = Set.of();
+
+/** Null unless all checks run against the clock. */
+private Gate gate;
+
+/** Null unless branches are counted. */
+private Probes branchProbes;
+
+private volatile boolean calledOff;
   private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
@@ -164,7 +186,8 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       throw new Exit(Exit.BAD_INPUT, "--threads must be at least 1.");
     }
     try {
-      Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
+      installProbes();
+Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
       List<Catalogue.Entry> selected =
           list && names.isEmpty() && !whole
               ? catalogue.all()
@@ -190,7 +213,24 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     }
   }
 
-  /** Runs code that may set off the suites' initializers, which the agent must see. */
+  private boolean isGate() {
+  return time != null && names.isEmpty() && !whole && !list && !slack;
+}
+
+private void installProbes() throws IOException {
+  if (!branches.isEmpty()) {
+    Edit everything = Edit.ofAll(ClassPath.ofThisProcess().entries(), branches);
+    if (everything.isEmpty()) {
+      throw new Exit(Exit.BAD_INPUT, "there is no class in " + String.join(" or ", branches) + ".");
+    }
+    all = true;
+    branchProbes = Probes.install(everything);
+  } else if (isGate()) {
+    gate = new Gate(verdicts, !all, this::say);
+  }
+}
+
+/** Runs code that may set off the suites' initializers, which the agent must see. */
   private <T> T watched(Supplier<T> code) {
     return list ? code.get() : NondeterminismDetector.watch(code).value();
   }
@@ -277,10 +317,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         sound.orElse(List.of()).stream()
             .map(assumeGuaranteeRules -> assumeGuaranteeRules.describe(results))
             .toList();
-    int code =
+    List<String> partial = results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
+int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
-            : sound.isPresent() && results.stream().allMatch(result -> result.verdict().passed())
+            : sound.isPresent() && partial.size() <= MOST_PARTIAL * results.size() && results.stream().allMatch(result -> result.verdict().passed())
                 ? Exit.HELD
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
@@ -298,7 +339,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       verified.forEach(document.putArray("plans")::add);
       verified.forEach(argument -> say("\n" + argument));
     }
-    if (page != null) {
+    reportReach(selected, results, cachedVerdicts, code);
+if (code != Exit.FAILED && !partial.isEmpty()) {
+say("\nPartial, since the time ended before all their goals were reached: " + Gate.some(partial));
+}
+if (page != null) {
       PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
@@ -309,14 +354,31 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
             + results.stream().filter(result -> result.verdict().passed()).count()
             + " of "
             + results.size()
-            + " checks held"
+            + " checks held" + (code == Exit.FAILED || partial.isEmpty() ? "" : "; " + partial.size() + " are only partial samples")
             + (remembered == 0
                 ? ""
                 : "; " + remembered + " were remembered (--all runs them again)"));
     return code;
   }
 
-  private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
+  private void reportReach(List<Catalogue.Entry> selected, List<Result> results, CachedVerdicts cachedVerdicts, int code) {
+  if (branchProbes != null) {
+    BranchReport.write(branchProbes, document.putArray("branches"), this::say);
+  }
+  List<Catalogue.Entry> ran = IntStream.range(0, results.size()).filter(at -> results.get(at).verdict() != Verdict.REMEMBERED).mapToObj(selected::get).toList();
+  if (isAimed() && code != Exit.FAILED && !ran.isEmpty()) {
+    gate.report(cachedVerdicts.classesOf(ran), document.putObject("edit"));
+  }
+  if (gate != null && code == Exit.HELD) {
+    gate.notePass();
+  }
+}
+
+private boolean isAimed() {
+  return gate != null && !gate.probes().all().isEmpty();
+}
+
+private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
     var results = new HashMap<String, Result>();
     var unknown = new ArrayList<Catalogue.Entry>();
     for (Catalogue.Entry entry : selected) {
@@ -349,9 +411,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   }
 
   private SearchEffort effortOf(List<Catalogue.Entry> sharing) {
-    return time == null
-        ? SearchEffort.asDeclared(seed)
-        : SearchEffort.timed(seed, time, threads, sharing.size());
+    if (time == null) {
+  return SearchEffort.asDeclared(seed);
+}
+SearchEffort effort = SearchEffort.timed(seed, time, threads, sharing.size());
+return isGate() ? effort.inGate() : effort;
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
@@ -364,15 +428,14 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
               progressDisplay.finish(
                   result.check().name(),
                   () -> {
-                    if (time == null || result.verdict() != Verdict.VIOLATED) {
+                    if (time == null || (result.verdict() != Verdict.VIOLATED && !isMerelyCalledOff(result))) {
                       say(result.report());
                     }
                   });
       if (time == null) {
         return CheckRunner.run(items, threads, tell);
       }
-      results =
-          new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind).run(tell);
+      results = runnerOf(items).run(tell);
     }
     noteCost();
     // Violations come last, where they are seen.
@@ -382,7 +445,24 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     return results;
   }
 
-  private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
+  private boolean isMerelyCalledOff(Result result) {
+  return calledOff && result.trace().isEmpty() && !SearchInconclusive.raisesAlarm(result.summary());
+}
+
+private TimeSlicedRunner runnerOf(List<TimeSlicedRunner.Item> items) {
+  var runner = new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind);
+  if (isGate()) {
+    runner.allowPartialSamples();
+  }
+  if (isAimed()) {
+    runner.aimAt(gate.probes());
+  } else if (branchProbes != null) {
+    runner.count(branchProbes);
+  }
+  return runner;
+}
+
+private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
     Check check = entry.check();
     return new TimeSlicedRunner.Item(
         noStepRules ? check.withoutStepRules() : check,
@@ -418,7 +498,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         .put("blames", result.violation().map(Violation::blames).orElse(null))
         .put("trace", result.trace().map(file -> file.toAbsolutePath().toString()).orElse(null))
         .put("violation", result.violation().map(Violation::headline).orElse(null))
-        .put("steps", result.steps())
+        .put("steps", result.steps()).put("partial", result.isPartial())
         .put("stored_bytes", result.storedBytes())
         .put("covered", result.summary());
   }
