@@ -140,10 +140,11 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
   private Piece hosts(
       PlacementSettings.Patience patience, IntFunction<List<Ref<ShardMap>>> readers) {
     var settings = new PlacementSettings(ANY, ANY, patience, 1, replicas(), 4, 64);
+
     Piece piece =
         Piece.real("placement")
-            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
-            .bind(PlacementDirectory.blueprint(founding, settings));
+            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings)).obeying(NodeAgentRules::new)
+            .bind(PlacementDirectory.blueprint(founding, settings)).obeying(() -> new DirectoryRules(founding));
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()

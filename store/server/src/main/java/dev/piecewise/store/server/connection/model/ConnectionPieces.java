@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.connection.model;
 
+import dev.piecewise.machine.Blueprint;
+import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
@@ -26,11 +28,16 @@ public final class ConnectionPieces {
                 new Connection(
                     self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), settings),
             SocketProtocol.CONNECTION,
-            Store.CLIENT)
+            Store.CLIENT).drawnAs(draw -> drawn(draw, settings))
         .start(beside(coordinators, SocketProtocol.CONNECTION).toArray(Ref<?>[]::new));
   }
 
-  public static Piece model(
+  private static Blueprint drawn(Draw draw, ConnectionSettings declared) {
+  ConnectionSettings mixed = draw.mixOf(List.of(declared, ConnectionSettings.STANDARD));
+  return new Blueprint(List.of(SocketProtocol.CONNECTION, Store.CLIENT), self -> new Connection(self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), mixed));
+}
+
+public static Piece model(
       List<Ref<Store.Request>> coordinators, Map<Bytes, VersionedValue> opening) {
     return Piece.model("connection model")
         .share(() -> new ConnectionModel(opening), beside(coordinators, SocketProtocol.CONNECTION));

@@ -1,0 +1,137 @@
+package dev.piecewise.cli.check;
+
+import java.util.ArrayList;
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.cache.ClassPath;
+import dev.piecewise.machine.Context;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.piecewise.machine.Interface;
+import java.util.List;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.checker.plant.Overlay;
+import java.nio.file.Path;
+import dev.piecewise.checker.Piece;
+import dev.piecewise.cli.Piecewise;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.net.URL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URLClassLoader;
+import java.util.Enumeration;
+import javax.tools.ToolProvider;
+
+/** Edits a small project, and runs all its checks against the clock, each time in a new process. */
+public class GateTest {
+  /** No test waits for it, since all their searches are exhausted. */
+  private static final String AGES = "5m";
+
+  @TempDir Path folder;
+
+  private String source =
+      """
+      package shop.till;
+      import dev.piecewise.checker.*;
+      import dev.piecewise.machine.*;
+      import java.util.*;
+      public class Checks implements Suite {
+        static final Interface<Object> FACE = Interface.of("till", Object.class);
+        static class Till implements Machine<Object> {
+          int sum;
+          public void receive(Object message, Context context) {}
+          public void start(Context context) {
+            sum = context.choose(3);
+          }
+        }
+        static Check of(String name) {
+          return Check.named(name)
+              .of(Piece.real("till").bind(_ -> new Till(), FACE).start(FACE.at(0)));
+        }
+        public List<Check> checks() { return List.of(of("a"), of("b")); }
+      }
+      """;
+
+  /** Runs the command with only the suites of the first folder on the class path. */
+  public static void main(String[] arguments) throws IOException {
+    URL project = ClassPath.ofThisProcess().entries().getFirst().toUri().toURL();
+    Thread.currentThread()
+        .setContextClassLoader(
+            new URLClassLoader(new URL[] {project}) {
+              @Override
+              public Enumeration<URL> getResources(String name) throws IOException {
+                return name.endsWith(Suite.class.getName())
+                    ? findResources(name)
+                    : super.getResources(name);
+              }
+            });
+    Piecewise.main(arguments);
+  }
+
+  private JsonNode check(String time, String... more) throws Exception {
+    Path classes = folder.resolve("classes");
+    Path services = Files.createDirectories(classes.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Suite.class.getName()), "shop.till.Checks");
+    Path file = Files.writeString(folder.resolve("Checks.java"), source);
+    String[] options = {"-g", "-proc:none", "-d", classes.toString(), file.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
+    var arguments = new ArrayList<>(List.of("check", "--json", "--threads", "2", "--time", time));
+    arguments.addAll(List.of(more));
+    Process process =
+        new Overlay(classes)
+            .java(GateTest.class, arguments)
+            .directory(folder.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    JsonNode report = new ObjectMapper().readTree(process.getInputStream().readAllBytes());
+    process.waitFor();
+    return report;
+  }
+
+  private static List<String> texts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  @Test
+  void aCommentRunsNothingAndAnEditIsToldWhatOfItWasNeverReached() throws Exception {
+    assertThat(check(AGES).findValuesAsText("result")).containsExactly("exhausted", "exhausted");
+
+    source = source.replace("int sum;", "// In cents.\nint sum;");
+    assertThat(check(AGES).findValuesAsText("result")).containsExactly("remembered", "remembered");
+
+    source = source.replace("choose(3);", "choose(3);\nif (sum > 5) {\nsum = 0;\n}");
+    JsonNode edited = check(AGES);
+    assertThat(edited.findValuesAsText("result")).containsExactly("exhausted", "exhausted");
+    assertThat(texts(edited.at("/edit/changed_lines")))
+        .containsExactly("Checks.java:13", "Checks.java:14");
+    assertThat(texts(edited.at("/edit/reached_by"))).containsExactly("a", "b");
+    assertThat(texts(edited.at("/edit/lines_with_a_branch_never_taken")))
+        .containsExactly("Checks.java:13");
+    assertThat(texts(edited.at("/edit/lines_never_reached"))).containsExactly("Checks.java:14");
+
+    JsonNode branches = check(AGES, "--branches", "shop.till").at("/branches/0");
+    assertThat(branches.get("taken") + " of " + branches.get("of")).isEqualTo("1 of 2");
+  }
+
+  @Test
+  void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
+    source =
+        source.replace(
+            "of(\"b\")",
+            """
+            of("b"), of("far").reachesMark("the moon")
+                .search(Search.deep(Bounds.standard(), 1L << 50, 5))\
+            """);
+    JsonNode gate = check("12s");
+    assertThat(gate.get("verdict").asText()).isEqualTo("pass");
+    assertThat(gate.findValuesAsText("partial")).containsExactly("false", "false", "true");
+    assertThat(gate.at("/checks/2/covered").asText()).contains(Result.PARTIAL + "the moon");
+    assertThat(check("1s", "far").get("verdict").asText()).isEqualTo("inconclusive");
+  }
+}
