@@ -1,5 +1,8 @@
 package dev.piecewise.checker.aim;
 
+import java.util.HashSet;
+import java.lang.classfile.instruction.InvokeInstruction;
+import dev.piecewise.machine.Require;
 import java.util.ArrayList;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.instruction.BranchInstruction;
@@ -36,7 +39,9 @@ import java.lang.reflect.AccessFlag;
 final class ProbeInserter {
   private static final ClassDesc CALLS = ProbeCalls.class.describeConstable().orElseThrow();
 
-  private final String type;
+  private static final ClassDesc REQUIRE = Require.class.describeConstable().orElseThrow();
+
+private final String type;
   private final String file;
   private final Set<Integer> lines;
   private final int first;
@@ -74,14 +79,34 @@ final class ProbeInserter {
                             && site.bootstrapMethod().owner().displayName().equals("ObjectMethods"));
     return generated || method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
         ? null
-        : new InMethod();
+        : new InMethod(linesOfAssertions(code));
   }
 
-  private final class InMethod implements MethodEdit {
+  /** Only a violation takes the other way out of their conditions. */
+private static Set<Integer> linesOfAssertions(CodeModel code) {
+  var asserting = new HashSet<Integer>();
+  var passed = new ArrayList<Integer>();
+  for (CodeElement element : code) {
+    if (element instanceof LineNumber number) {
+      passed.add(number.line());
+    } else if (element instanceof InvokeInstruction call && call.owner().asSymbol().equals(REQUIRE) && !passed.isEmpty()) {
+      asserting.addAll(passed.subList(passed.indexOf(passed.getLast()), passed.size()));
+    }
+  }
+  return asserting;
+}
+
+private final class InMethod implements MethodEdit {
+private final Set<Integer> asserting;
     private final Map<Integer, Integer> probeOfLine = new HashMap<>();
     private int line;
     private boolean lineBegins;
     private Instruction previous;
+
+InMethod(Set<Integer> asserting) {
+this.asserting = asserting;
+}
+
 
 
     @Override
@@ -108,7 +133,10 @@ final class ProbeInserter {
         code.loadConstant(probeOfLine.computeIfAbsent(line, _ -> add(false, 1)));
         call(code, "line", "(I)V");
       }
-      switch (instruction) {
+      if (asserting.contains(line)) {
+return;
+}
+switch (instruction) {
         // A record pattern ends in a test of a constant.
         case BranchInstruction jump
             when jump.opcode() == Opcode.IFEQ && previous.opcode() == Opcode.ICONST_1 -> {}

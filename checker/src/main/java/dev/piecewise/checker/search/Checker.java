@@ -219,7 +219,7 @@ if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
 /** One that has made as many runs as it would without a clock has not merely lacked time. */
 private boolean mayBePartial() {
   long runs = checkSession.schedules.sum();
-  return policy.allowsPartial() && !isCalledOff() && runs > 0 && runs < mostRuns(check.search());
+  return policy.allowsPartial() && !isCalledOff() && checkSession.steps.sum() > 0 && runs < mostRuns(check.search());
 }
 
 private static double mostRuns(Search search) {

@@ -71,7 +71,7 @@ public final class PlacementChecks implements Suite {
             protocol(),
             PolicyChecks.all(),
             FaultDomainChecks.all(),
-            RemovalChecks.all(),
+            RemovalChecks.all(), NodeOutageChecks.all(),
             OldDiskChecks.all())
         .flatMap(List::stream)
         .toList();
