@@ -58,7 +58,7 @@ public final class StorePlan implements Suite {
             IntegrationChecks.controls(),
             ReshardingChecks.checks(),
             RollbackChecks.all(),
-            List.of(OldMajorityCheck.check()),
+            List.of(OldMajorityCheck.check(), StoreOutageCheck.check()),
             FormerReplicaChecks.all())
         .flatMap(List::stream)
         .toList();

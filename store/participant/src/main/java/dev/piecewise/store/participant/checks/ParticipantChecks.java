@@ -14,7 +14,7 @@ public final class ParticipantChecks implements Suite {
     return Stream.of(
             ShardExhaustiveChecks.all(),
             ShardRandomChecks.all(),
-            SplitChecks.all(), ShardOutageChecks.all(),
+            SplitChecks.all(),
             HousekeepingChecks.all(),
             RecoveryChecks.all())
         .flatMap(List::stream)
