@@ -225,7 +225,7 @@ private boolean mayBePartial() {
 private static double mostRuns(Search search) {
   return switch (search) {
     case Search.Exhaustive _ -> Double.POSITIVE_INFINITY;
-    case Search.Deep deep -> deep.runs() * (1.0 + MORE_ROUNDS_FOR_GOALS);
+    case Search.Deep deep -> deep.runs() * (1.0 + MORE_ROUNDS_FOR_GOALS) * RunBatch.RUNS_PER_RESTART;
     case Search.Staged staged -> mostRuns(staged.finder()) + mostRuns(staged.then());
   };
 }

@@ -34,7 +34,7 @@ final class RunBatch {
   private static final int STEPS_BETWEEN_TURNS = 256;
 
   /** Getting back to a rare state costs as much as a run, so several runs begin there. */
-  private static final int RUNS_PER_RESTART = 6;
+  static final int RUNS_PER_RESTART = 6;
 
   private static final int SHORTEST_RESTART = 16;
 

@@ -16,7 +16,7 @@ final class SilentShardCheck {
         scenario
             .safety("progress.silent-shard")
             .patience(10_000)
-            .reachesMark("answered TryAgain", "answered InDoubt")
+            .reachesMark("answered TryAgain", "answered Committed")
             .search(Search.deep(Bounds.standard().duplicates(4).mishaps(4), 400, 60));
     for (ShardMap.Owner shard : scenario.map().owners()) {
       check =
