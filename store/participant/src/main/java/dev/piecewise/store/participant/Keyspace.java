@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.backup.ChangeBatch;
@@ -93,55 +94,52 @@ final class Keyspace {
     writePipeline.put(RowKeys.KEY_COUNT, count);
   }
 
-  Vote vote(Subtransaction subtransaction) {
+  Vote vote(PendingRequest request) {
     return new VersionMask(lastLoss.name())
-        .vote(subtransaction, it -> voteEvaluator.vote(it, rowCache::cell, rowCache::outcome));
+        .vote(
+            request.subtransaction,
+            it ->
+                voteEvaluator.vote(
+                    it, key -> request.rowOf(key).cell(), _ -> request.idRow().outcome()));
   }
 
-  /** Makes the writes of a part on which {@code voter} said yes. */
-  void commit(
-      Subtransaction subtransaction, VoteEvaluator voter, Optional<PendingRequest> acrossShards) {
+  /** Makes the writes of a request on which {@code voter} said yes, or of a share of its part. */
+  void commit(PendingRequest request, Subtransaction share, VoteEvaluator voter) {
     ShardRow.KeyCount before = count;
-    voter.writes(subtransaction, rowCache::cell).forEach(this::write);
-    if (subtransaction.claim().isPresent()) {
+    voter
+        .writes(share, key -> request.rowOf(key).cell())
+        .forEach((key, cell) -> write(request.rowOf(key), cell));
+    Optional<AttemptId> acrossShards =
+        request.spansShards() ? Optional.of(request.attemptId) : Optional.empty();
+    if (share.claim().isPresent()) {
       // Retention counts from now: the attempt may have been in doubt for long.
-      Subtransaction.IdClaim idClaim = subtransaction.claim().get();
+      Subtransaction.IdClaim idClaim = share.claim().get();
       // An operator may have marked the id while this attempt held it.
       RecordedOutcome outcome =
-          rowCache
-              .outcome(idClaim.id())
-              .filter(RecordedOutcome::isUncertain)
-              .orElse(idClaim.outcome());
+          request.idRow().outcome().filter(RecordedOutcome::isUncertain).orElse(idClaim.outcome());
       write(
-          RowKeys.id(idClaim.id()),
+          request.idRow(),
           new ShardRow.OutcomeRecord(
               outcome,
               voteEvaluator.generation(),
-              acrossShards.map(pendingRequest -> pendingRequest.attemptId),
-              acrossShards.map(pendingRequest -> pendingRequest.slots).orElse(List.of()),
+              acrossShards,
+              request.spansShards() ? request.slots : List.of(),
               !TransactionIds.isDated(idClaim.id())));
     }
     logCountUnless(before);
     if (writePipeline.changeLog().isOn()) {
-      writePipeline.changeLog().append(describe(subtransaction, acrossShards));
+      boolean whole = share.equals(request.subtransaction);
+      writePipeline
+          .changeLog()
+          .append(new ChangeBatch.Commit(share, acrossShards, request.slots.size(), whole));
     }
-  }
-
-  private static ChangeBatch.Commit describe(
-      Subtransaction own, Optional<PendingRequest> acrossShards) {
-    return acrossShards
-        .map(
-            it ->
-                new ChangeBatch.Commit(
-                    own, Optional.of(it.attemptId), it.slots.size(), own.equals(it.subtransaction)))
-        .orElseGet(() -> new ChangeBatch.Commit(own, Optional.empty(), 1, true));
   }
 
   /** The attempt that committed stays on record, since an {@link OutcomeSearch} may need it. */
   void markUncertain(Bytes id) {
     ShardRow.KeyCount before = count;
-    Bytes row = RowKeys.id(id);
-    var known = Optional.ofNullable((ShardRow.OutcomeRecord) rowCache.get(row));
+    CachedRow row = rowCache.inUse(RowKeys.id(id));
+    var known = Optional.ofNullable((ShardRow.OutcomeRecord) row.get());
     write(
         row,
         new ShardRow.OutcomeRecord(
@@ -158,7 +156,7 @@ final class Keyspace {
   /** Adds an undated id's outcome that the first release wrote to the count. */
   void makePermanent(Bytes row, ShardRow.OutcomeRecord outcome) {
     ShardRow.KeyCount before = count;
-    write(row, outcome.asPermanent());
+    write(rowCache.inUse(row), outcome.asPermanent());
     logCountUnless(before);
   }
 
@@ -179,30 +177,31 @@ final class Keyspace {
     change(voteEvaluator.expiring(untilMillis));
   }
 
-  private void write(Bytes key, VersionedValue versionedValue) {
-    Bytes row = RowKeys.data(key);
-    int delta = (versionedValue.isPresent() ? 1 : 0) - (rowCache.cellIn(row).isPresent() ? 1 : 0);
+  private void write(CachedRow row, VersionedValue versionedValue) {
+    int delta = (versionedValue.isPresent() ? 1 : 0) - (row.cell().isPresent() ? 1 : 0);
     put(row, new ShardRow.Data(versionedValue), delta);
     if (!versionedValue.isPresent()) {
-      writePipeline.put(RowKeys.deletion(key), new ShardRow.Tombstone(voteEvaluator.generation()));
+      writePipeline.put(
+          RowKeys.deletion(RowKeys.keyIn(row.key)),
+          new ShardRow.Tombstone(voteEvaluator.generation()));
     }
   }
 
-  private void write(Bytes row, ShardRow.OutcomeRecord outcome) {
-    boolean counted = rowCache.get(row) instanceof ShardRow.OutcomeRecord old && old.permanent();
+  private void write(CachedRow row, ShardRow.OutcomeRecord outcome) {
+    boolean counted = row.get() instanceof ShardRow.OutcomeRecord old && old.permanent();
     put(row, outcome, outcome.permanent() && !counted ? 1 : 0);
     datedIdsWritten += outcome.permanent() ? 0 : 1;
   }
 
   /** {@code delta} is what the row adds to the count. */
-  private void put(Bytes row, ShardRow value, int delta) {
+  private void put(CachedRow row, ShardRow value, int delta) {
     if (splitCopy != null && delta != 0) {
-      splitCopy.expect(writePipeline.nextWrite(), row, delta);
+      splitCopy.expect(writePipeline.nextWrite(), row.key, delta);
     }
     rowCache.put(row, value);
     if (delta != 0) {
-      count = count.plus(row, delta);
-      splitCheckpoint.count(row, delta);
+      count = count.plus(row.key, delta);
+      splitCheckpoint.count(row.key, delta);
     }
   }
 

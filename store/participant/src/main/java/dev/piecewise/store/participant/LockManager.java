@@ -2,10 +2,8 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
@@ -22,8 +20,6 @@ final class LockManager {
 
   /** For so long a read lets votes be told while it waits for a holder that is overdue. */
   private final int patrolsOfCourtesy;
-
-  private final Map<Bytes, RowLock> locks = new HashMap<>();
 
   /** The rows whose queues have to be looked at again. */
   private final SequencedSet<Bytes> stirred = new LinkedHashSet<>();
@@ -47,7 +43,7 @@ final class LockManager {
   }
 
   boolean isInUse(Bytes row) {
-    return locks.containsKey(row);
+    return rowCache.lockOf(row) != null;
   }
 
   /** Whether a request that would hold keys wants an id which another holds. */
@@ -55,7 +51,7 @@ final class LockManager {
     if (!pendingRequest.spansShards() || pendingRequest.subtransaction.claim().isEmpty()) {
       return false;
     }
-    RowLock id = locks.get(RowKeys.id(pendingRequest.subtransaction.claim().get().id()));
+    RowLock id = pendingRequest.idRow().lock;
     return id != null && !id.holders.isEmpty();
   }
 
@@ -68,7 +64,7 @@ final class LockManager {
   /** Returns false, and does nothing, if one of the queues is full. */
   boolean enqueue(PendingRequest pendingRequest) {
     for (LockRequest lockRequest : pendingRequest.needs) {
-      RowLock rowLock = locks.get(lockRequest.row());
+      RowLock rowLock = lockRequest.cached.lock;
       if (rowLock != null
           && (pendingRequest.isLockFreeRead() ? rowLock.waitingReads : rowLock.waiters).size()
               >= waitersPerKey) {
@@ -106,7 +102,7 @@ final class LockManager {
       } else {
         rowLock.dequeue(new RowLock.Party(pendingRequest, lockRequest));
       }
-      stir(lockRequest.row(), rowLock);
+      stir(lockRequest.cached);
     }
   }
 
@@ -114,8 +110,8 @@ final class LockManager {
     for (LockRequest lockRequest : pendingRequest.needs) {
       RowLock rowLock = lockOf(lockRequest);
       rowLock.hold(
-          new RowLock.Party(pendingRequest, lockRequest), keyIn(lockRequest.row(), generation));
-      stir(lockRequest.row(), rowLock);
+          new RowLock.Party(pendingRequest, lockRequest), keyIn(lockRequest.cached, generation));
+      stir(lockRequest.cached);
     }
   }
 
@@ -127,7 +123,7 @@ final class LockManager {
         rowLock.noteAbort();
       }
 
-      stir(lockRequest.row(), rowLock);
+      stir(lockRequest.cached);
     }
   }
 
@@ -171,7 +167,7 @@ final class LockManager {
         moved |= read.rank.isOlderThan(holder.rank);
         read.rank = read.rank.orYounger(holder.rank);
       }
-      stir(lockRequest.row(), rowLock);
+      stir(lockRequest.cached);
     }
     return moved;
   }
@@ -179,8 +175,8 @@ final class LockManager {
   /** Notes that a request changed its rows without holding them. */
   void changed(PendingRequest pendingRequest) {
     for (LockRequest lockRequest : pendingRequest.needs) {
-      if (isInUse(lockRequest.row())) {
-        stir(lockRequest.row(), locks.get(lockRequest.row()));
+      if (lockRequest.cached.lock != null) {
+        stir(lockRequest.cached);
       }
     }
   }
@@ -195,21 +191,22 @@ final class LockManager {
     vacancy = false;
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
-      RowLock rowLock = locks.get(row);
+      RowLock rowLock = rowCache.lockOf(row);
       if (rowLock != null && !rowLock.waitingReads.isEmpty() && !rowLock.isUncertain()) {
         List.copyOf(rowLock.waitingReads).stream().filter(this::isCertain).forEach(grant);
       }
       if (rowLock == null || rowLock.waiters.isEmpty()) {
         continue;
       }
-      if (rowLock.holders.isEmpty() && rowLock.isShort(keyIn(row, generation))) {
+      CachedRow cached = rowCache.inUse(row);
+      if (rowLock.holders.isEmpty() && rowLock.isShort(keyIn(cached, generation))) {
         var allButCredits = rowLock.waiters.stream().filter(it -> !it.need().isCredit()).toList();
         grantTurns(rowLock, allButCredits, generation, grant);
       }
       grantTurns(rowLock, List.copyOf(rowLock.waiters), generation, grant);
       rowLock.endTurn();
       if (!rowLock.waiters.isEmpty()) {
-        rowLock.youngerObstacles(keyIn(row, generation)).forEach(wound);
+        rowLock.youngerObstacles(keyIn(cached, generation)).forEach(wound);
       }
     }
   }
@@ -230,7 +227,7 @@ final class LockManager {
         grant.accept(waiter.request());
         opened = inTurn && waiter.request().spansShards() ? rowLock : opened;
       } else if (opened == null
-          && rowLock.stopsQueue(waiter.need(), keyIn(waiter.need().row(), generation))) {
+          && rowLock.stopsQueue(waiter.need(), keyIn(waiter.need().cached, generation))) {
         return;
       }
     }
@@ -238,7 +235,7 @@ final class LockManager {
 
   private boolean isCertain(PendingRequest read) {
     for (LockRequest lockRequest : read.needs) {
-      RowLock rowLock = locks.get(lockRequest.row());
+      RowLock rowLock = lockRequest.cached.lock;
       if (rowLock != null && rowLock.isUncertain()) {
         return false;
       }
@@ -248,11 +245,11 @@ final class LockManager {
 
   private boolean mayGo(PendingRequest pendingRequest, long generation, RowLock opened) {
     for (LockRequest lockRequest : pendingRequest.needs) {
-      RowLock rowLock = locks.get(lockRequest.row());
+      RowLock rowLock = lockRequest.cached.lock;
       if (rowLock == null) {
         continue;
       }
-      RowLock.Key key = keyIn(lockRequest.row(), generation);
+      RowLock.Key key = keyIn(lockRequest.cached, generation);
       if (!rowLock.admits(lockRequest, key)) {
         return false;
       }
@@ -282,20 +279,25 @@ final class LockManager {
     return youngest;
   }
 
-  private void stir(Bytes row, RowLock rowLock) {
+  private void stir(CachedRow row) {
+    RowLock rowLock = row.lock;
     if (rowLock.isIdle()) {
-      locks.remove(row);
+      row.lock = null;
     } else if (!rowLock.waiters.isEmpty() || !rowLock.waitingReads.isEmpty()) {
-      stirred.add(row);
+      stirred.add(row.key);
       vacancy |= rowLock.holders.isEmpty();
     }
   }
 
-  private RowLock lockOf(LockRequest lockRequest) {
-    return locks.computeIfAbsent(lockRequest.row(), _ -> new RowLock());
+  private static RowLock lockOf(LockRequest lockRequest) {
+    CachedRow row = lockRequest.cached;
+    if (row.lock == null) {
+      row.lock = new RowLock();
+    }
+    return row.lock;
   }
 
-  private RowLock.Key keyIn(Bytes row, long generation) {
-    return new RowLock.Key(OpEvaluator.number(rowCache.cellIn(row)), generation);
+  private static RowLock.Key keyIn(CachedRow row, long generation) {
+    return new RowLock.Key(OpEvaluator.number(row.cell()), generation);
   }
 }

@@ -4,17 +4,11 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.shard.Subtransaction;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 
-/**
- * What a part needs of one row.
- *
- * @param delta for adds: their sum
- * @param least for adds: the lowest number from which they all keep their floors
- */
-record LockRequest(Bytes row, Mode mode, long delta, long least) {
+/** What a part needs of one row. */
+final class LockRequest {
   /** Readers share a key, and so do adders while their floors allow. */
   enum Mode {
     READ,
@@ -27,18 +21,54 @@ record LockRequest(Bytes row, Mode mode, long delta, long least) {
   private static final long LARGEST_DELTA = 1L << 40;
   private static final long LARGEST_NUMBER = 1L << 61;
 
-  /** One need for each row that a part touches. A part that is only being tried writes nothing. */
-  static List<LockRequest> of(Subtransaction subtransaction, boolean writing) {
-    var needs = new LinkedHashMap<Bytes, LockRequest>();
-    if (subtransaction.claim().isPresent()) {
-      Bytes row = RowKeys.id(subtransaction.claim().get().id());
-      needs.put(row, plain(row, writing ? Mode.WRITE : Mode.READ));
+  private final Bytes row;
+  private final Mode mode;
+  private final long delta;
+  private final long least;
+
+  /** Null until its request has entered the {@link RowCache}. */
+  CachedRow cached;
+
+  private LockRequest(Bytes row, Mode mode, long delta, long least) {
+    this.row = row;
+    this.mode = mode;
+    this.delta = delta;
+    this.least = least;
+  }
+
+  /** A part that is only being tried writes nothing. */
+  static LockRequest of(Subtransaction.IdClaim claim, boolean writing) {
+    return plain(RowKeys.id(claim.id()), writing ? Mode.WRITE : Mode.READ);
+  }
+
+  /** One need for each key that the operations touch, by the client's key. */
+  static SmallMap<LockRequest> byKey(List<Op> ops, boolean writing) {
+    var needs = new SmallMap<LockRequest>(ops.size());
+    for (Op op : ops) {
+      LockRequest earlier = needs.get(op.key());
+      Bytes row = earlier == null ? RowKeys.data(op.key()) : earlier.row;
+      LockRequest need = writing ? toApply(row, op) : plain(row, Mode.READ);
+      needs.put(op.key(), earlier == null ? need : earlier.then(need));
     }
-    for (Op op : subtransaction.ops()) {
-      Bytes row = RowKeys.data(op.key());
-      needs.merge(row, writing ? of(row, op) : plain(row, Mode.READ), LockRequest::then);
-    }
-    return List.copyOf(needs.values());
+    return needs;
+  }
+
+  Bytes row() {
+    return row;
+  }
+
+  Mode mode() {
+    return mode;
+  }
+
+  /** For adds: their sum. */
+  long delta() {
+    return delta;
+  }
+
+  /** For adds: the lowest number from which they all keep their floors. */
+  long least() {
+    return least;
   }
 
   /** The mode on a key as it is now. An add that is bound to fail only reads. */
@@ -65,7 +95,7 @@ record LockRequest(Bytes row, Mode mode, long delta, long least) {
     return Math.min(delta, 0);
   }
 
-  private static LockRequest of(Bytes row, Op op) {
+  private static LockRequest toApply(Bytes row, Op op) {
     if (op instanceof Op.Add(Bytes _, long delta, long floor)
         && isWithin(delta, LARGEST_DELTA)
         && floor <= LARGEST_NUMBER) {

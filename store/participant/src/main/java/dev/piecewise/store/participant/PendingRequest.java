@@ -44,8 +44,22 @@ final class PendingRequest implements RowTask {
   /** Null if an earlier leader voted. */
   final Ref<Shard.Reply> client;
 
-  final List<LockRequest> needs;
-  private final List<Bytes> rows;
+  /** The claim's first, if there is one. */
+  final LockRequest[] needs;
+
+  /** See {@link Subtransaction#slot}. */
+  final int slot;
+
+  /** About how much memory its part takes. */
+  final int partBytes;
+
+  private final SmallMap<LockRequest> needsByKey;
+  private final int lowestSlot;
+  private final int highestSlot;
+
+  /** Null for a read, and until it has entered the {@link RowCache}. */
+  CachedRow voteRow;
+
   Rank rank;
 
   /** How many patrols have found it waiting; for a holder, those since its vote was told. */
@@ -80,13 +94,23 @@ final class PendingRequest implements RowTask {
     this.slots = slots;
     this.subtransaction = subtransaction;
     this.client = client;
-    needs = LockRequest.of(subtransaction, !isRead());
-    var all = new ArrayList<Bytes>(needs.size() + 1);
-    needs.forEach(lockRequest -> all.add(lockRequest.row()));
-    if (!isRead()) {
-      all.add(RowKeys.vote(attemptId));
+    needsByKey = LockRequest.byKey(subtransaction.ops(), !isRead());
+    int claims = subtransaction.claim().isPresent() ? 1 : 0;
+    needs = new LockRequest[claims + needsByKey.values().size()];
+    int lowest = Integer.MAX_VALUE;
+    int highest = 0;
+    for (int index = 0; index < needs.length; index++) {
+      needs[index] =
+          index < claims
+              ? LockRequest.of(subtransaction.claim().get(), !isRead())
+              : needsByKey.values().get(index - claims);
+      lowest = Math.min(lowest, RowKeys.slotIn(needs[index].row()));
+      highest = Math.max(highest, RowKeys.slotIn(needs[index].row()));
     }
-    rows = List.copyOf(all);
+    lowestSlot = lowest;
+    highestSlot = highest;
+    slot = RowKeys.slotIn(needs[0].row());
+    partBytes = ShardRow.bytesOf(subtransaction);
   }
 
   static PendingRequest of(Shard.Prepare prepare) {
@@ -107,8 +131,21 @@ final class PendingRequest implements RowTask {
     return new PendingRequest(prepared.attempt(), rank, prepared.slots(), prepared.part(), null);
   }
 
+  CachedRow rowOf(Bytes key) {
+    boolean onlyKey = subtransaction.ops().size() == 1;
+    return (onlyKey ? needs[needs.length - 1] : needsByKey.get(key)).cached;
+  }
+
+  /** Only if it has a claim. */
+  CachedRow idRow() {
+    return needs[0].cached;
+  }
+
   /** A slot of one of its rows that is not among these, if there is one. */
   OptionalInt slotOutside(SlotRange owned) {
+    if (owned.contains(lowestSlot) && owned.contains(highestSlot)) {
+      return OptionalInt.empty();
+    }
     for (LockRequest lockRequest : needs) {
       if (!owned.contains(RowKeys.slotIn(lockRequest.row()))) {
         return OptionalInt.of(RowKeys.slotIn(lockRequest.row()));
@@ -143,6 +180,22 @@ final class PendingRequest implements RowTask {
 
   @Override
   public List<Bytes> rows() {
+    var rows = new ArrayList<Bytes>(needs.length + 1);
+    for (LockRequest lockRequest : needs) {
+      rows.add(lockRequest.row());
+    }
+    if (!isRead()) {
+      rows.add(RowKeys.vote(attemptId));
+    }
     return rows;
+  }
+
+  @Override
+  public void bind(int index, CachedRow row) {
+    if (index < needs.length) {
+      needs[index].cached = row;
+    } else {
+      voteRow = row;
+    }
   }
 }

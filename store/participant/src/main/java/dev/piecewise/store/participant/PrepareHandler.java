@@ -76,7 +76,7 @@ final class PrepareHandler {
   /** Whether a request whose rows have come may still need a vote, and not just an answer. */
   boolean mayNeedVote(PendingRequest pendingRequest) {
     return expected.contains(pendingRequest.attemptId)
-        && (pendingRequest.isRead() || rowCache.vote(pendingRequest.attemptId).isEmpty());
+        && (pendingRequest.isRead() || pendingRequest.voteRow.vote().isEmpty());
   }
 
   /** Takes a request whose rows have come. One answer does for the copies that came meanwhile. */
@@ -124,7 +124,7 @@ final class PrepareHandler {
     if (waiting.containsKey(attemptId)) {
       context.mark("refused a waiter on request");
       refuse(stopWaiting(attemptId), Vote.Refused.CONFLICT, context);
-    } else if (rowCache.vote(attemptId).isEmpty() && !voteGarbageCollector.isSealed(attemptId)) {
+    } else if (voteRow(attemptId).vote().isEmpty() && !voteGarbageCollector.isSealed(attemptId)) {
       context.mark("refused an attempt unseen");
       cast(attemptId, Vote.Refused.CONFLICT);
     }
@@ -192,7 +192,7 @@ final class PrepareHandler {
   /** Only after a forced recovery has undone a split. One vote would then pass for both parts. */
   private boolean hasAnotherPartHere(PendingRequest pendingRequest) {
     for (int slot : pendingRequest.slots) {
-      if (slot != pendingRequest.subtransaction.slot() && slotOwnership.owns(slot)) {
+      if (slot != pendingRequest.slot && slotOwnership.owns(slot)) {
         return true;
       }
     }
@@ -231,7 +231,7 @@ final class PrepareHandler {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
       return;
     }
-    Vote vote = keyspace.vote(pendingRequest.subtransaction);
+    Vote vote = keyspace.vote(pendingRequest);
     if (pendingRequest.isRead()) {
       answerRead(pendingRequest, vote);
       return;
@@ -249,10 +249,12 @@ final class PrepareHandler {
       pendingRequest.unabridged = vote;
       log(
           pendingRequest.attemptId,
+          pendingRequest.voteRow,
           new ShardRow.AbridgedVote(pendingRequest.slots, pendingRequest.idElsewhere));
     } else if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
       log(
           pendingRequest.attemptId,
+          pendingRequest.voteRow,
           new ShardRow.VoteRecord(vote, pendingRequest.slots, pendingRequest.idElsewhere));
     } else {
       cast(pendingRequest.attemptId, vote);
@@ -265,7 +267,7 @@ final class PrepareHandler {
       if (vote instanceof Vote.Yes) {
         // Reads see it from now on, though nothing is sent until it is durable.
         context.note(pendingRequest.attemptId);
-        keyspace.commit(pendingRequest.subtransaction, keyspace.judge(), Optional.empty());
+        keyspace.commit(pendingRequest, pendingRequest.subtransaction, keyspace.judge());
         writePipeline.keepReadsBehind();
         lockManager.changed(pendingRequest);
       }
@@ -299,11 +301,15 @@ final class PrepareHandler {
   }
 
   private void cast(AttemptId attemptId, Vote vote) {
-    log(attemptId, new ShardRow.VoteRecord(vote, List.of()));
+    log(attemptId, voteRow(attemptId), new ShardRow.VoteRecord(vote, List.of()));
   }
 
-  private void log(AttemptId attemptId, ShardRow vote) {
-    rowCache.put(RowKeys.vote(attemptId), vote);
+  private CachedRow voteRow(AttemptId attemptId) {
+    return rowCache.inUse(RowKeys.vote(attemptId));
+  }
+
+  private void log(AttemptId attemptId, CachedRow row, ShardRow vote) {
+    rowCache.put(row, vote);
     voteGarbageCollector.voted(attemptId);
   }
 
@@ -311,7 +317,7 @@ final class PrepareHandler {
   private boolean answeredFromRecord(PendingRequest pendingRequest, Context context) {
     AttemptId attemptId = pendingRequest.attemptId;
     if (pendingRequest.isRead()
-        || (rowCache.vote(attemptId).isEmpty() && !voteGarbageCollector.isSealed(attemptId))) {
+        || (pendingRequest.voteRow.vote().isEmpty() && !voteGarbageCollector.isSealed(attemptId))) {
       return false;
     }
     context.mark("answered from the record");
@@ -321,7 +327,7 @@ final class PrepareHandler {
   }
 
   private boolean mayBeThinned(AttemptId attemptId, List<Integer> slots) {
-    return rowCache.vote(attemptId).isEmpty()
+    return voteRow(attemptId).vote().isEmpty()
         && partialVoteCollector.mayHaveDeleted(attemptId, slots);
   }
 
@@ -332,7 +338,7 @@ final class PrepareHandler {
     Optional<Vote> vote =
         voteGarbageCollector.isForgotten(attemptId) || mayBeThinned(attemptId, slots)
             ? Optional.empty()
-            : Optional.of(rowCache.vote(attemptId).orElse(Vote.Refused.CONFLICT));
+            : Optional.of(voteRow(attemptId).vote().orElse(Vote.Refused.CONFLICT));
     if (asker.face().equals(PeerShard.SHARD)) {
       PeerShard.Message answer =
           vote.isPresent()
@@ -346,7 +352,7 @@ final class PrepareHandler {
     if (voteGarbageCollector.isSealed(attemptId)) {
       writePipeline.sendOnceDurable(client, new Shard.Sealed(voteGarbageCollector.sealedBelow()));
     }
-    if (vote.isPresent() && rowCache.isAbridged(attemptId)) {
+    if (vote.isPresent() && voteRow(attemptId).isAbridgedVote()) {
       context.mark("asked about an abridged vote");
       vote = preparedTransactions.unabridged(attemptId);
     }
@@ -371,9 +377,6 @@ final class PrepareHandler {
   /** For a message that waits for the changes so far, which include the vote if it is logged. */
   private Shard.Voted voted(PendingRequest pendingRequest, Vote vote) {
     return new Shard.Voted(
-        pendingRequest.attemptId,
-        pendingRequest.subtransaction.slot(),
-        vote,
-        writePipeline.position());
+        pendingRequest.attemptId, pendingRequest.slot, vote, writePipeline.position());
   }
 }

@@ -196,7 +196,7 @@ final class PreparedTransactions {
             .subtransaction
             .claim()
             .map(Subtransaction.IdClaim::id)
-            .or(() -> rowCache.idOf(attemptId));
+            .or(() -> holder.pendingRequest.voteRow.idOfVote());
   }
 
   long oldestStamp() {
@@ -239,14 +239,13 @@ final class PreparedTransactions {
    * stay for long, if a shard that it names goes out.
    */
   void dropResults(AttemptId attemptId, Context context) {
-    if (holders.containsKey(attemptId)) {
-      Vote vote = rowCache.vote(attemptId).orElseThrow();
+    Holder holder = holders.get(attemptId);
+    if (holder != null) {
+      CachedRow row = holder.pendingRequest.voteRow;
+      Vote vote = row.vote().orElseThrow();
       if (vote.showsValues() && vote.resultBytes() > ShardRow.OVERHEAD_BYTES) {
         context.mark("dropped the results of a decided vote");
-        rowCache.put(
-            RowKeys.vote(attemptId),
-            new ShardRow.AbridgedVote(
-                holders.get(attemptId).pendingRequest.slots, rowCache.idOf(attemptId)));
+        rowCache.put(row, new ShardRow.AbridgedVote(holder.pendingRequest.slots, row.idOfVote()));
       }
     }
   }
@@ -257,7 +256,7 @@ final class PreparedTransactions {
       return;
     }
     // A deposed leader may have declined what its successor voted for.
-    if (commit && rowCache.vote(attemptId).orElseThrow() instanceof Vote.Yes) {
+    if (commit && holder.pendingRequest.voteRow.vote().orElseThrow() instanceof Vote.Yes) {
       commit(holder, context);
     }
     writePipeline.delete(RowKeys.undecided(holder.seat));
@@ -385,15 +384,14 @@ final class PreparedTransactions {
   private void commit(Holder holder, Context context) {
     SlotRange owned = slotOwnership.heldSlots();
     if (holder.pendingRequest.slotOutside(owned).isEmpty()) {
-      keyspace.commit(
-          holder.pendingRequest.subtransaction, holder.voter, Optional.of(holder.pendingRequest));
+      keyspace.commit(holder.pendingRequest, holder.pendingRequest.subtransaction, holder.voter);
     } else {
       context.mark("committed across a split");
       holder
           .pendingRequest
           .subtransaction
           .within(owned)
-          .ifPresent(own -> keyspace.commit(own, holder.voter, Optional.of(holder.pendingRequest)));
+          .ifPresent(own -> keyspace.commit(holder.pendingRequest, own, holder.voter));
     }
   }
 
@@ -404,7 +402,7 @@ final class PreparedTransactions {
         pendingRequest.slots,
         idOf(pendingRequest.attemptId),
         pendingRequest.subtransaction.ops().stream().map(Op::key).distinct().toList(),
-        rowCache.vote(pendingRequest.attemptId).orElseThrow() instanceof Vote.Declined
+        pendingRequest.voteRow.vote().orElseThrow() instanceof Vote.Declined
             || holder.peerVotes.containsValue(VoteKind.DECLINED));
   }
 

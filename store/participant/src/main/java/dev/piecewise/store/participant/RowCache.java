@@ -6,13 +6,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.store.contracts.ops.VersionedValue;
-import dev.piecewise.store.contracts.shard.AttemptId;
-import dev.piecewise.store.contracts.shard.RecordedOutcome;
-import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,31 +28,24 @@ final class RowCache {
   private final long reign;
   private final WritePipeline writePipeline;
   private final int inlineBytes;
-  private final Map<Bytes, Row> rows = new HashMap<>();
+  private final Map<Bytes, CachedRow> rows = new HashMap<>();
   private final Deque<Load> asked = new ArrayDeque<>();
-  private Load open = new Load();
+  private final Deque<Change> uncommitted = new ArrayDeque<>();
+
+  /** Null unless the table has to be asked. */
+  private Load open;
+
   private int loadingTasks;
   private int largeRows;
   private long heldBytes;
 
-  private static final class Row {
-    /** Null if the table has no such row. */
-    ShardRow value;
-
-    /** Whether the value has a {@link ShardRow.LargeValue} in the table. */
-    boolean large;
-
-    boolean loaded;
-    int users;
-
-    /** The write that carries the last change, or 0 once it is committed. */
-    long write;
-  }
+  /** A row that a write changes. */
+  private record Change(CachedRow row, long write) {}
 
   /** One read of the table, and the tasks that are ready after it. */
   private static final class Load {
-    final List<Bytes> rows = new ArrayList<>();
-    final List<RowTask> tasks = new ArrayList<>();
+    final List<CachedRow> rows = new ArrayList<>(2);
+    final List<RowTask> tasks = new ArrayList<>(2);
   }
 
   RowCache(long reign, WritePipeline writePipeline, int inlineBytes) {
@@ -67,43 +57,52 @@ final class RowCache {
   /**
    * Keeps a task's rows here until it {@link #leave leaves}. Returns whether they are all here now;
    * if not, the task comes back from {@link #loaded}.
+   *
+   * @param lastIsAbsent spares the table a read, if it is known to lack the task's last row
    */
-  boolean enter(RowTask rowTask) {
+  boolean enter(RowTask rowTask, boolean lastIsAbsent) {
     boolean ready = true;
-    for (Bytes key : rowTask.rows()) {
-      Row row = rows.get(key);
-      if (row == null) {
-        row = new Row();
-        rows.put(key, row);
-        open.rows.add(key);
+    List<Bytes> keys = rowTask.rows();
+    for (int index = 0; index < keys.size(); index++) {
+      CachedRow row = rows.computeIfAbsent(keys.get(index), CachedRow::new);
+      if (row.users++ == 0 && !row.loaded) {
+        if (lastIsAbsent && index == keys.size() - 1) {
+          row.loaded = true;
+        } else {
+          open = open == null ? new Load() : open;
+          open.rows.add(row);
+        }
       }
-      row.users++;
+      rowTask.bind(index, row);
       ready &= row.loaded;
     }
     if (!ready) {
-      (open.rows.isEmpty() ? asked.getLast() : open).tasks.add(rowTask);
+      (open == null ? asked.getLast() : open).tasks.add(rowTask);
       loadingTasks++;
     }
     return ready;
   }
 
-  /** Spares the table a read, for a row that a task is about to {@link #enter} with. */
-  void knowAbsent(Bytes key) {
-    var row = new Row();
-    row.loaded = true;
-    rows.putIfAbsent(key, row);
-  }
-
-  void leave(RowTask rowTask) {
-    for (Bytes key : rowTask.rows()) {
-      Row row = rows.get(key);
-      row.users--;
-      evictIfIdle(key, row);
+  void leave(PendingRequest pendingRequest) {
+    for (LockRequest lockRequest : pendingRequest.needs) {
+      leave(lockRequest.cached);
+    }
+    if (pendingRequest.voteRow != null) {
+      leave(pendingRequest.voteRow);
     }
   }
 
+  void leave(RowTask rowTask) {
+    rowTask.rows().forEach(key -> leave(rows.get(key)));
+  }
+
+  private void leave(CachedRow row) {
+    row.users--;
+    evictIfIdle(row);
+  }
+
   boolean hasRowsToLoad() {
-    return !open.rows.isEmpty();
+    return open != null;
   }
 
   int loadingTasks() {
@@ -127,22 +126,26 @@ final class RowCache {
   }
 
   void askTable(Context context) {
+    var keys = new Bytes[open.rows.size()];
+    Arrays.setAll(keys, index -> open.rows.get(index).key);
     context.send(
-        context.self(Table.REPLICA), new Table.Read(reign, ReadPurpose.LOAD.id(), open.rows));
+        context.self(Table.REPLICA), new Table.Read(reign, ReadPurpose.LOAD.id(), List.of(keys)));
     asked.add(open);
-    open = new Load();
+    open = null;
   }
 
   /** Takes the answer to the oldest read, and returns the tasks that are now ready. */
   List<RowTask> loaded(List<Disk.Row> found) {
     Load load = asked.removeFirst();
-    load.rows.forEach(key -> rows.get(key).loaded = true);
-    for (Disk.Row row : found) {
-      boolean large =
-          row.value() instanceof ShardRow.Data(VersionedValue versionedValue)
-              && versionedValue.isOutline();
-      hold(rows.get(row.key()), (ShardRow) row.value(), large);
+    int next = 0;
+    for (CachedRow row : load.rows) {
+      row.loaded = true;
+      if (next < found.size() && found.get(next).key().equals(row.key)) {
+        var value = (ShardRow) found.get(next++).value();
+        hold(row, value, value instanceof ShardRow.Data(VersionedValue cell) && cell.isOutline());
+      }
     }
+    Require.ofSender(next == found.size(), "rows come in the order of asking");
     loadingTasks -= load.tasks.size();
     return load.tasks;
   }
@@ -169,13 +172,13 @@ final class RowCache {
         });
   }
 
-  /** From now on the table itself shows what this write did to these rows. */
-  void written(long write, Collection<Bytes> keys) {
-    for (Bytes key : keys) {
-      Row row = rows.get(key);
-      if (row != null && row.write == write) {
+  /** From now on the table itself shows what this write did. */
+  void written(long write) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().write() <= write) {
+      CachedRow row = uncommitted.removeFirst().row();
+      if (row.write == write) {
         row.write = 0;
-        evictIfIdle(key, row);
+        evictIfIdle(row);
       }
     }
   }
@@ -185,91 +188,71 @@ final class RowCache {
     return inUse(key).value;
   }
 
-  void put(Bytes key, ShardRow value) {
+  void put(CachedRow row, ShardRow value) {
+    Bytes key = row.key;
     if (value instanceof ShardRow.Data(VersionedValue versionedValue)
         && versionedValue.length() > inlineBytes
         && OpEvaluator.number(versionedValue).isEmpty()) {
-      change(key, value, true);
+      change(row, value, true);
       writePipeline.put(key, new ShardRow.Data(versionedValue.outline()));
       writePipeline.put(
           RowKeys.bodyOf(key), new ShardRow.LargeValue(versionedValue.value().orElseThrow()));
     } else {
-      change(key, value, false);
+      change(row, value, false);
       writePipeline.put(key, value);
     }
   }
 
   void delete(Bytes key) {
-    change(key, null, false);
+    change(inUse(key), null, false);
     writePipeline.delete(key);
   }
 
   VersionedValue cellIn(Bytes row) {
-    return get(row) instanceof ShardRow.Data(VersionedValue versionedValue)
-        ? versionedValue
-        : VersionedValue.ABSENT;
+    return inUse(row).cell();
   }
 
   VersionedValue cell(Bytes key) {
     return cellIn(RowKeys.data(key));
   }
 
-  Optional<RecordedOutcome> outcome(Bytes id) {
-    return get(RowKeys.id(id)) instanceof ShardRow.OutcomeRecord outcomeRecord
-        ? Optional.of(outcomeRecord.outcome())
-        : Optional.empty();
-  }
-
-  Optional<Vote> vote(AttemptId attemptId) {
-    return switch (get(RowKeys.vote(attemptId))) {
-      case ShardRow.VoteRecord(Vote vote, _, _) -> Optional.of(vote);
-      case ShardRow.AbridgedVote _ -> Optional.of(ShardRow.AbridgedVote.VOTE);
-      case null, default -> Optional.empty();
-    };
-  }
-
-  /** The id that was kept with the vote on an attempt. */
-  Optional<Bytes> idOf(AttemptId attemptId) {
-    return switch (get(RowKeys.vote(attemptId))) {
-      case ShardRow.VoteRecord vote -> vote.id();
-      case ShardRow.AbridgedVote vote -> vote.id();
-      case null, default -> Optional.empty();
-    };
-  }
-
-  boolean isAbridged(AttemptId attemptId) {
-    return get(RowKeys.vote(attemptId)) instanceof ShardRow.AbridgedVote;
-  }
-
-  private void change(Bytes key, ShardRow value, boolean large) {
-    Row row = inUse(key);
+  private void change(CachedRow row, ShardRow value, boolean large) {
+    Require.that(row.loaded, "a task changes only the rows that it asked for");
     if (row.large && !large) {
-      writePipeline.delete(RowKeys.bodyOf(key));
+      writePipeline.delete(RowKeys.bodyOf(row.key));
     }
     hold(row, value, large);
-    row.write = writePipeline.nextWrite();
+    if (row.write != writePipeline.nextWrite()) {
+      row.write = writePipeline.nextWrite();
+      uncommitted.add(new Change(row, row.write));
+    }
   }
 
-  private void hold(Row row, ShardRow value, boolean large) {
-    heldBytes += bytesOf(value) - bytesOf(row.value);
+  private void hold(CachedRow row, ShardRow value, boolean large) {
+    int valueBytes = value == null ? 0 : value.approximateBytes();
+    heldBytes += valueBytes - row.valueBytes;
+    row.valueBytes = valueBytes;
     largeRows += (large ? 1 : 0) - (row.large ? 1 : 0);
     row.value = value;
     row.large = large;
   }
 
-  private static int bytesOf(ShardRow value) {
-    return value == null ? 0 : value.approximateBytes();
+  /** Null unless someone holds the row or waits for it. */
+  RowLock lockOf(Bytes key) {
+    CachedRow row = rows.get(key);
+    return row == null ? null : row.lock;
   }
 
-  private Row inUse(Bytes key) {
-    Row row = rows.get(key);
+  CachedRow inUse(Bytes key) {
+    CachedRow row = rows.get(key);
     Require.that(row != null && row.loaded, "a task touches only the rows that it asked for");
     return row;
   }
 
-  private void evictIfIdle(Bytes key, Row row) {
+  private void evictIfIdle(CachedRow row) {
     if (row.users == 0 && row.write == 0) {
-      hold(rows.remove(key), null, false);
+      hold(rows.remove(row.key), null, false);
+      row.loaded = false;
     }
   }
 }

@@ -16,7 +16,7 @@ final class RowLock {
   /** The row as it is without its holders' changes, and the generation of the moment. */
   record Key(OptionalLong number, long generation) {}
 
-  final List<Party> holders = new ArrayList<>();
+  final List<Party> holders = new ArrayList<>(2);
 
   /** The oldest first. */
   final List<Party> waiters = new ArrayList<>();

@@ -11,6 +11,9 @@ sealed interface RowTask
     permits PendingRequest, RowTask.Challenge, RowTask.Recovery, RowTask.Expiry, RowTask.Marking {
   List<Bytes> rows();
 
+  /** Is shown each of its rows as it enters the cache. */
+  default void bind(int index, CachedRow row) {}
+
   /** The attempt that it may vote on. The row of that vote is its last. */
   default Optional<AttemptId> votesOn() {
     return Optional.empty();

@@ -68,7 +68,6 @@ final class ShardAdmission {
 
   /** Its rows are charged before they are loaded, at the most that they can weigh. */
   private long bytesOf(PendingRequest pendingRequest) {
-    return ShardRow.bytesOf(pendingRequest.subtransaction)
-        + (long) pendingRequest.needs.size() * limits.inlineBytes();
+    return pendingRequest.partBytes + (long) pendingRequest.needs.length * limits.inlineBytes();
   }
 }

@@ -19,7 +19,6 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -454,11 +453,11 @@ final class ShardLeader {
   }
 
   void written(long number, Context context) {
-    Map<Bytes, Disk.Change> changes = writePipeline.written(number, context);
+    List<Disk.Change> changes = writePipeline.written(number, context);
     commitStallDetector.end();
     deferredVoteReplies.written(number, context);
-    rowCache.written(number, changes.keySet());
-    splitSender.written(number, changes.values());
+    rowCache.written(number);
+    splitSender.written(number, changes);
     uncertainOutcomes.written(number, context);
     moveHandler.written(number, context);
     moveOn(context);
@@ -582,10 +581,8 @@ final class ShardLeader {
   }
 
   private void start(RowTask rowTask, Context context) {
-    if (rowTask.votesOn().filter(newAttemptFilter::meet).isPresent()) {
-      rowCache.knowAbsent(rowTask.rows().getLast());
-    }
-    if (rowCache.enter(rowTask)) {
+    boolean hasNoVote = rowTask.votesOn().filter(newAttemptFilter::meet).isPresent();
+    if (rowCache.enter(rowTask, hasNoVote)) {
       runOrFetch(rowTask, context);
     }
   }

@@ -3,6 +3,7 @@ package dev.piecewise.store.participant;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.log.PositionsByShard;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
@@ -37,7 +38,7 @@ final class VerifiedRecoveryPoints {
   private final SlotOwnership slotOwnership;
   private final String fetcher;
   private final int patience;
-  private final Map<Integer, LogDependency> origins = new TreeMap<>();
+  private final PositionsByShard origins = new PositionsByShard();
 
   /** Each message waits under one of the shards that it needs to hear from. */
   private final Map<Integer, Queue> queues = new TreeMap<>();
@@ -179,7 +180,7 @@ final class VerifiedRecoveryPoints {
     var released = new ArrayList<>();
     for (LogDependency origin : news.origins()) {
       Require.ofSender(origin.equals(origin.origin()), "an answer names only a recovery point");
-      origins.put(origin.shard(), origin);
+      origins.put(origin);
       expected.remove(origin.shard());
       Queue queue = queues.remove(origin.shard());
       for (Held held : queue == null ? List.<Held>of() : queue.held.values()) {
@@ -247,10 +248,9 @@ final class VerifiedRecoveryPoints {
   }
 
   private boolean isVerified(LogDependency place) {
-    return place
-        .origin()
-        .equals(
-            place.shard() == shard ? writePipeline.recoveryPoint() : origins.get(place.shard()));
+    return place.shard() == shard
+        ? place.origin().equals(writePipeline.recoveryPoint())
+        : origins.hasOriginOf(place);
   }
 
   private boolean isInMap(LogDependency position) {

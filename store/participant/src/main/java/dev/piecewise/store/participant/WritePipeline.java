@@ -9,13 +9,13 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.LeadershipStart;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.log.PositionsByShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * have lasted.
  */
 final class WritePipeline {
+  private static final int USUAL_CHANGES = 8;
+
   private final long reign;
   private final int batchBytes;
   private final Deque<Round> sent = new ArrayDeque<>();
@@ -54,7 +56,7 @@ final class WritePipeline {
   private final Map<Integer, LogDependency> nextDependencies = new TreeMap<>();
 
   /** What the whole table depends on, and so does a child that takes some of its rows. */
-  private final Map<Integer, LogDependency> allDependencies = new TreeMap<>();
+  private final PositionsByShard allDependencies = new PositionsByShard();
 
   /** A change to one of these rows is marked in the same write: see {@link SplitCheckpoint}. */
   private List<RowKeys.Range> marked = List.of();
@@ -71,9 +73,10 @@ final class WritePipeline {
   /** One trip to the table, with what is sent after it. */
   private static final class Round {
     /** Only the last change to each row: a hot key is written once for many attempts. */
-    final Map<Bytes, Disk.Change> changes = new LinkedHashMap<>();
+    final SmallMap<Disk.Change> changes = new SmallMap<>(USUAL_CHANGES);
 
     final List<Outgoing<?>> messages = new ArrayList<>();
+    boolean hasChanges;
     boolean needsProof;
     boolean hurried;
     long bytes;
@@ -85,7 +88,7 @@ final class WritePipeline {
     this.reign = reign;
     this.batchBytes = batchBytes;
     start = leadershipStart.position();
-    leadershipStart.dependencies().forEach(it -> allDependencies.put(it.shard(), it));
+    leadershipStart.dependencies().forEach(allDependencies::put);
   }
 
   ChangeLog changeLog() {
@@ -107,6 +110,7 @@ final class WritePipeline {
 
   void change(Disk.Change change) {
     open.changes.put(RowKeys.of(change), change);
+    open.hasChanges = true;
     weigh(SizeEstimates.of(change));
     markIfWatched(change);
   }
@@ -130,7 +134,7 @@ final class WritePipeline {
   void dependOn(LogDependency position) {
     if (position.shard() != start.shard()) {
       nextDependencies.merge(position.shard(), position, LogDependency::orLater);
-      allDependencies.merge(position.shard(), position, LogDependency::orLater);
+      allDependencies.merge(position);
     }
   }
 
@@ -239,7 +243,7 @@ final class WritePipeline {
   }
 
   boolean hasUnsentChanges() {
-    return !open.changes.isEmpty();
+    return open.hasChanges;
   }
 
   int heldMessages() {
@@ -280,14 +284,14 @@ final class WritePipeline {
     release(context);
   }
 
-  /** Returns the changes of the write that is now committed, by row. */
-  Map<Bytes, Disk.Change> written(long number, Context context) {
+  /** Returns the changes of the write that is now committed. */
+  List<Disk.Change> written(long number, Context context) {
     Require.ofSender(number == writesDone + 1, "writes are acknowledged in order");
     writesDone = number;
     for (Round round : sent) {
       if (round.write == number) {
         release(context);
-        return round.changes;
+        return round.changes.values();
       }
     }
     throw new UnexpectedInput("only writes that were sent are acknowledged");

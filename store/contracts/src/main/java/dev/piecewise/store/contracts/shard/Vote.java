@@ -28,9 +28,14 @@ public sealed interface Vote {
 
   /** Whether its results include stored values, which may be far larger than the request. */
   default boolean showsValues() {
-    return this instanceof Yes(List<OpResult> results)
-        && results.stream()
-            .anyMatch(it -> it instanceof OpResult.Value(var value) && value.isPresent());
+    if (this instanceof Yes(List<OpResult> results)) {
+      for (OpResult opResult : results) {
+        if (opResult instanceof OpResult.Value(var value) && value.isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Every operation holds, with these results, and the id is free. */
