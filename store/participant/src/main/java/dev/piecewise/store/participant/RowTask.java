@@ -44,6 +44,11 @@ sealed interface RowTask
     public List<Bytes> rows() {
       return request.rows();
     }
+
+    @Override
+    public void bind(int index, CachedRow row) {
+      request.bind(index, row);
+    }
   }
 
   /** The sweep found these ids and deleted keys old enough to forget, or to count. */
