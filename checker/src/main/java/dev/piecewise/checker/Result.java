@@ -29,14 +29,14 @@ public record Result(
     Optional<Path> trace) {
 
   /** In a summary, what follows this was not reached. */
-public static final String PARTIAL = "partial: the time ended before ";
+  public static final String PARTIAL = "partial: the time ended before ";
 
-/** Whether it is a sample that has not reached all of its check's goals. */
-public boolean isPartial() {
-  return verdict.passed() && summary.contains(PARTIAL);
-}
+  /** Whether it is a sample that has not reached all of its check's goals. */
+  public boolean isPartial() {
+    return verdict.passed() && summary.contains(PARTIAL);
+  }
 
-/** A report for people. */
+  /** A report for people. */
   public String report() {
     var text =
         new StringBuilder(

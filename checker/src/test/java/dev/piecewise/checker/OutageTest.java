@@ -1,9 +1,5 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.machine.Context;
-import java.time.Duration;
-import java.util.List;
-import dev.piecewise.machine.Machine;
 import static dev.piecewise.checker.Fixtures.ALICE;
 import static dev.piecewise.checker.Fixtures.BOB;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
@@ -12,6 +8,10 @@ import static dev.piecewise.checker.Fixtures.violationOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Machine;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

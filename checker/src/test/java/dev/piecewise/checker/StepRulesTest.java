@@ -1,14 +1,5 @@
 package dev.piecewise.checker;
 
-import dev.piecewise.machine.Blueprint;
-import dev.piecewise.machine.Bytes;
-import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Crash;
-import java.util.List;
-import dev.piecewise.machine.Require;
-import dev.piecewise.checker.rules.StepRules;
-import org.junit.jupiter.api.Test;
-import dev.piecewise.checker.rules.Transition;
 import static dev.piecewise.checker.Fixtures.ALICE;
 import static dev.piecewise.checker.Fixtures.BOB;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
@@ -18,6 +9,15 @@ import static dev.piecewise.checker.Fixtures.violationOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
+import dev.piecewise.machine.Blueprint;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Require;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Step rules and drawn settings. */
 public class StepRulesTest {

@@ -1,8 +1,8 @@
 package dev.piecewise.checker.agent;
 
-import java.lang.instrument.ClassFileTransformer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandles;
@@ -75,12 +75,12 @@ public final class Agent {
   }
 
   /** Changes the classes that are loaded from now on, before they get the agent's own hooks. */
-public static void transformFirst(ClassFileTransformer transformer) {
-  install();
-  instrumentation.addTransformer(transformer, false);
-}
+  public static void transformFirst(ClassFileTransformer transformer) {
+    install();
+    instrumentation.addTransformer(transformer, false);
+  }
 
-/** A lookup that can reach every member of every class. */
+  /** A lookup that can reach every member of every class. */
   public static MethodHandles.Lookup trustedLookup() {
     install();
     return trusted;

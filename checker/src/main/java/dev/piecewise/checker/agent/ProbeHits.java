@@ -14,7 +14,7 @@ public final class ProbeHits {
 
   void count(int probe) {
     // Classes keep the probes of an earlier command in the same JVM.
-if (probe < counts.length && counts[probe] < Integer.MAX_VALUE) {
+    if (probe < counts.length && counts[probe] < Integer.MAX_VALUE) {
       counts[probe]++;
     }
   }

@@ -7,35 +7,35 @@ public class WatchedThread extends Thread {
   final NondeterminismDetector detector = new NondeterminismDetector();
 
   /** Null unless its check's probes are counted. */
-private ProbeHits hits;
+  private ProbeHits hits;
 
-private long probesPassed;
+  private long probesPassed;
 
-@SuppressWarnings("this-escape") // setDaemon is final.
+  @SuppressWarnings("this-escape") // setDaemon is final.
   public WatchedThread(Runnable task, String name) {
     super(null, task, name, STACK_BYTES);
     // Code that never returns cannot be stopped, and must not keep the JVM alive.
     setDaemon(true);
   }
 
-public void countProbesIn(ProbeHits counts) {
-  hits = counts;
-}
-
-public void pass(int probe) {
-  if (hits != null) {
-    hits.count(probe);
-    probesPassed |= 1L << probe;
+  public void countProbesIn(ProbeHits counts) {
+    hits = counts;
   }
-}
 
-/** A bit for each probe that this thread has passed since the last call. Probes share bits. */
-public static long takeProbesPassed() {
-  if (!(currentThread() instanceof WatchedThread thread)) {
-    return 0;
+  public void pass(int probe) {
+    if (hits != null) {
+      hits.count(probe);
+      probesPassed |= 1L << probe;
+    }
   }
-  long passed = thread.probesPassed;
-  thread.probesPassed = 0;
-  return passed;
-}
+
+  /** A bit for each probe that this thread has passed since the last call. Probes share bits. */
+  public static long takeProbesPassed() {
+    if (!(currentThread() instanceof WatchedThread thread)) {
+      return 0;
+    }
+    long passed = thread.probesPassed;
+    thread.probesPassed = 0;
+    return passed;
+  }
 }

@@ -1,15 +1,16 @@
 package dev.piecewise.checker.aim;
 
+import dev.piecewise.checker.agent.ProbeHits;
+import dev.piecewise.checker.step.CpuScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import dev.piecewise.checker.step.CpuScheduler;
 import java.util.List;
-import dev.piecewise.checker.agent.ProbeHits;
 import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
- * Shares a run's time by how often each check passes the edited lines, for the time that it has had.
- * Until that is known, the checks that are declared nearest to the edit go first.
+ * Shares a run's time by how often each check passes the edited lines, for the time that it has
+ * had. Until that is known, the checks that are declared nearest to the edit go first.
  */
 public final class Aim {
   /** The emphasis on a check that is declared far from the edit, where a near one has 1. */
@@ -52,7 +53,8 @@ public final class Aim {
   /**
    * Weighs all checks anew.
    *
-   * @param owedSeconds a check that has yet to reach its goals goes first until it has had this much
+   * @param owedSeconds a check that has yet to reach its goals goes first until it has had this
+   *     much
    */
   public void update(double owedSeconds) {
     int nearest = entries.stream().mapToInt(Entry::nearness).max().orElse(0);
@@ -63,7 +65,9 @@ public final class Aim {
       double reach = scores[index] / best;
       boolean overdue = entry.share.isBehind() && entry.share.usedSeconds() < owedSeconds;
       entry.share.emphasize(
-          overdue ? OVERDUE : entry.nearness == nearest ? 1 + BEST * reach : FAR + FAR_BEST * reach);
+          overdue
+              ? OVERDUE
+              : entry.nearness == nearest ? 1 + BEST * reach : FAR + FAR_BEST * reach);
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.piecewise.checker.aim;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.nio.file.StandardCopyOption;
 
 /**
  * The last few versions of a project that have passed, as jars in a folder. They only say where to

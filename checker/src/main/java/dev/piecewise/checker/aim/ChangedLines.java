@@ -1,29 +1,30 @@
 package dev.piecewise.checker.aim;
 
-import java.lang.classfile.attribute.CodeAttribute;
-import java.util.ArrayList;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.util.HashMap;
 import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
-import java.util.List;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;
-import java.util.Map;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.lang.classfile.instruction.StoreInstruction;
 import java.util.TreeSet;
-import java.lang.classfile.instruction.TypeCheckInstruction;
+
 /** Compares two versions of a class by their instructions, so that a comment changes no line. */
 final class ChangedLines {
   /**

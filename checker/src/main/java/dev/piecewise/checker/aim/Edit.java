@@ -1,17 +1,18 @@
 package dev.piecewise.checker.aim;
 
+import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.nio.file.Path;
 import java.util.Collections;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+
 /**
  * The lines in which one version of a project differs from another.
  *
@@ -50,14 +51,13 @@ public record Edit(SortedMap<String, ChangedClass> classes) {
   }
 
   /** The same, apart from the classes under a package. */
-public Edit without(String other) {
-  var kept = new TreeMap<>(classes);
-  kept.keySet().removeIf(name -> name.startsWith(other.replace('.', '/') + '/'));
-  return new Edit(kept);
-}
-
-public boolean isEmpty() {
-    return classes.isEmpty();
+  public Edit without(String other) {
+    var kept = new TreeMap<>(classes);
+    kept.keySet().removeIf(name -> name.startsWith(other.replace('.', '/') + '/'));
+    return new Edit(kept);
   }
 
+  public boolean isEmpty() {
+    return classes.isEmpty();
+  }
 }

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.aim;
 
 import dev.piecewise.checker.agent.WatchedThread;
+
 /** What probed code calls. The two ways out of a jump have consecutive numbers. */
 public final class ProbeCalls {
   private ProbeCalls() {}

@@ -1,36 +1,36 @@
 package dev.piecewise.checker.aim;
 
-import java.util.HashSet;
-import java.lang.classfile.instruction.InvokeInstruction;
+import dev.piecewise.checker.agent.MethodEdit;
 import dev.piecewise.machine.Require;
-import java.util.ArrayList;
 import java.lang.classfile.Attributes;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
-import java.util.Collections;
-import java.lang.constant.ConstantDescs;
-import java.util.HashMap;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.Label;
-import java.lang.classfile.instruction.LineNumber;
-import java.util.List;
-import java.lang.classfile.instruction.LookupSwitchInstruction;
-import java.util.Map;
-import dev.piecewise.checker.agent.MethodEdit;
 import java.lang.classfile.MethodModel;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.Opcode;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Numbers the probes of one class, in the order of its instructions, and writes their calls. Like
@@ -41,7 +41,7 @@ final class ProbeInserter {
 
   private static final ClassDesc REQUIRE = Require.class.describeConstable().orElseThrow();
 
-private final String type;
+  private final String type;
   private final String file;
   private final Set<Integer> lines;
   private final int first;
@@ -76,38 +76,41 @@ private final String type;
                 .anyMatch(
                     it ->
                         it instanceof InvokeDynamicInstruction site
-                            && site.bootstrapMethod().owner().displayName().equals("ObjectMethods"));
+                            && site.bootstrapMethod()
+                                .owner()
+                                .displayName()
+                                .equals("ObjectMethods"));
     return generated || method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
         ? null
         : new InMethod(linesOfAssertions(code));
   }
 
   /** Only a violation takes the other way out of their conditions. */
-private static Set<Integer> linesOfAssertions(CodeModel code) {
-  var asserting = new HashSet<Integer>();
-  var passed = new ArrayList<Integer>();
-  for (CodeElement element : code) {
-    if (element instanceof LineNumber number) {
-      passed.add(number.line());
-    } else if (element instanceof InvokeInstruction call && call.owner().asSymbol().equals(REQUIRE) && !passed.isEmpty()) {
-      asserting.addAll(passed.subList(passed.indexOf(passed.getLast()), passed.size()));
+  private static Set<Integer> linesOfAssertions(CodeModel code) {
+    var asserting = new HashSet<Integer>();
+    var passed = new ArrayList<Integer>();
+    for (CodeElement element : code) {
+      if (element instanceof LineNumber number) {
+        passed.add(number.line());
+      } else if (element instanceof InvokeInstruction call
+          && call.owner().asSymbol().equals(REQUIRE)
+          && !passed.isEmpty()) {
+        asserting.addAll(passed.subList(passed.indexOf(passed.getLast()), passed.size()));
+      }
     }
+    return asserting;
   }
-  return asserting;
-}
 
-private final class InMethod implements MethodEdit {
-private final Set<Integer> asserting;
+  private final class InMethod implements MethodEdit {
+    private final Set<Integer> asserting;
     private final Map<Integer, Integer> probeOfLine = new HashMap<>();
     private int line;
     private boolean lineBegins;
     private Instruction previous;
 
-InMethod(Set<Integer> asserting) {
-this.asserting = asserting;
-}
-
-
+    InMethod(Set<Integer> asserting) {
+      this.asserting = asserting;
+    }
 
     @Override
     public void atStart(CodeBuilder code) {}
@@ -134,9 +137,9 @@ this.asserting = asserting;
         call(code, "line", "(I)V");
       }
       if (asserting.contains(line)) {
-return;
-}
-switch (instruction) {
+        return;
+      }
+      switch (instruction) {
         // A record pattern ends in a test of a constant.
         case BranchInstruction jump
             when jump.opcode() == Opcode.IFEQ && previous.opcode() == Opcode.ICONST_1 -> {}

@@ -1,16 +1,16 @@
 package dev.piecewise.checker.aim;
 
 import dev.piecewise.checker.agent.Agent;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import dev.piecewise.checker.agent.ProbeHits;
 import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Probes on the lines of an edit, and how often each check has passed them. Thread-safe. */
 public final class Probes {
@@ -35,7 +35,11 @@ public final class Probes {
           new ClassFileTransformer() {
             @Override
             public byte[] transform(
-                ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] bytes) {
+                ClassLoader loader,
+                String name,
+                Class<?> old,
+                ProtectionDomain domain,
+                byte[] bytes) {
               return probed.containsKey(name) ? probed.get(name).bytes().get() : null;
             }
           });

@@ -33,7 +33,7 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
               "java/lang/(ClassLoader|Module)\\..*",
               "java/lang/invoke/MethodHandles\\$Lookup\\.findClass",
               "java/io/ObjectInputStream\\..*",
-"java/lang/Stack[\\w$]+\\.getLineNumber",
+              "java/lang/Stack[\\w$]+\\.getLineNumber",
               "java/util/(ServiceLoader|ResourceBundle)\\..*"));
 
   private static final Pattern OUTSIDE_INPUT =

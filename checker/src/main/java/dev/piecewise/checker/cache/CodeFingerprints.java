@@ -42,7 +42,7 @@ public final class CodeFingerprints {
 
   private final ClassLoader loader;
   private final ClassPath classPath;
-private final CodeHashes hashes;
+  private final CodeHashes hashes;
   private final Map<String, ClassDependencies> facts = new ConcurrentHashMap<>();
 
   /** The checker's own reflection is on classes that the suite names, and its clock is effort. */
@@ -52,12 +52,12 @@ private final CodeHashes hashes;
 
   /** Reads each class once, so a later change shows only to a new instance. */
   public CodeFingerprints(ClassLoader loader, ClassPath classPath) {
-this(loader, classPath, new CodeHashes(Map.of()));
-}
+    this(loader, classPath, new CodeHashes(Map.of()));
+  }
 
-private CodeFingerprints(ClassLoader loader, ClassPath classPath, CodeHashes hashes) {
-this.hashes = hashes;
-this.loader = loader;
+  private CodeFingerprints(ClassLoader loader, ClassPath classPath, CodeHashes hashes) {
+    this.hashes = hashes;
+    this.loader = loader;
     this.classPath = classPath;
     checker = reachableFrom(DefaultCheckEngine.class, TimeSlicedRunner.class, VerdictCache.class);
   }
@@ -65,10 +65,11 @@ this.loader = loader;
   /** For the classes of this process. */
   public static CodeFingerprints ofThisProcess() {
     return ofThisProcess(new CodeHashes(Map.of()));
-}
+  }
 
-public static CodeFingerprints ofThisProcess(CodeHashes hashes) {
-return new CodeFingerprints(CodeFingerprints.class.getClassLoader(), ClassPath.ofThisProcess(), hashes);
+  public static CodeFingerprints ofThisProcess(CodeHashes hashes) {
+    return new CodeFingerprints(
+        CodeFingerprints.class.getClassLoader(), ClassPath.ofThisProcess(), hashes);
   }
 
   public Fingerprint of(Class<? extends Suite> suite) {

@@ -3,8 +3,9 @@ package dev.piecewise.checker.cache;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Hashes of classes without their line numbers and the names of their local variables, so that a
  * comment changes none. To strip a class is slow, so each is kept by the hash of its file.

@@ -33,7 +33,7 @@ public final class VerdictCache {
 
   private static final String LAST_PASS = "last-pass";
   private static final String CODE_HASHES = "code-hashes";
-private static final String CHECKSUM = "#checksum ";
+  private static final String CHECKSUM = "#checksum ";
 
   /** A pass from an earlier run, with what that run reached. */
   public record Remembered(Result result, Set<CoverageHits.Item> reached) {}
@@ -53,7 +53,9 @@ private static final String CHECKSUM = "#checksum ";
             it ->
                 it.getProperty("verdict").equals("exhausted")
                     || new SearchEffort(
-                            number(it, "seed"), Double.parseDouble(it.getProperty("core seconds")), Boolean.parseBoolean(it.getProperty("of gate")))
+                            number(it, "seed"),
+                            Double.parseDouble(it.getProperty("core seconds")),
+                            Boolean.parseBoolean(it.getProperty("of gate")))
                         .covers(asked))
         .findFirst()
         .map(it -> remembered(check, it));
@@ -110,22 +112,23 @@ private static final String CHECKSUM = "#checksum ";
   /** The hashes of the classes with which a check last ran and passed. */
   public Optional<Map<String, String>> lastPass(Check check) {
     return readMap(folderOf(check).resolve(LAST_PASS));
-}
-
-public CodeHashes codeHashes() {
-  return new CodeHashes(readMap(folder.resolve(CODE_HASHES)).orElse(Map.of()));
-}
-
-public void keep(CodeHashes hashes) throws IOException {
-  var entry = new Properties();
-  entry.putAll(hashes.news());
-  if (!entry.isEmpty()) {
-    write(folder.resolve(CODE_HASHES), entry);
   }
-}
 
-private static Optional<Map<String, String>> readMap(Path file) {
-return read(file).map(
+  public CodeHashes codeHashes() {
+    return new CodeHashes(readMap(folder.resolve(CODE_HASHES)).orElse(Map.of()));
+  }
+
+  public void keep(CodeHashes hashes) throws IOException {
+    var entry = new Properties();
+    entry.putAll(hashes.news());
+    if (!entry.isEmpty()) {
+      write(folder.resolve(CODE_HASHES), entry);
+    }
+  }
+
+  private static Optional<Map<String, String>> readMap(Path file) {
+    return read(file)
+        .map(
             it ->
                 it.stringPropertyNames().stream()
                     .collect(Collectors.toMap(name -> name, it::getProperty)));
@@ -150,7 +153,7 @@ return read(file).map(
             "reached",
                 reached.stream().map(CoverageHits.Item::toLine).collect(Collectors.joining("\n")))
         .forEach((name, value) -> entry.setProperty(name, value.toString()));
-entry.setProperty("of gate", String.valueOf(searchEffort.ofGate()));
+    entry.setProperty("of gate", String.valueOf(searchEffort.ofGate()));
     return entry;
   }
 

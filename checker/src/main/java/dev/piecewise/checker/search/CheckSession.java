@@ -37,9 +37,9 @@ final class CheckSession {
   volatile SearchInconclusive unexplained;
 
   /** Whether runs begin again from the steps that pass probes. */
-boolean aims;
+  boolean aims;
 
-/** How many deep searches have begun, so that each gets other seeds. */
+  /** How many deep searches have begun, so that each gets other seeds. */
   int searches;
 
   private volatile SubsetAutomaton subsetAutomaton;

@@ -40,18 +40,19 @@ public final class Checker {
   private static final int SCOUTS_MESSAGES = 50;
 
   /**
- * What a timed run of many checks may change in each.
- *
- * @param allowsPartial whether runs that the clock ended before the check's goals count as a sample
- * @param aims whether runs begin again from the steps that pass probes
- */
-record Policy(boolean allowsPartial, boolean aims) {
-  static final Policy PLAIN = new Policy(false, false);
-}
+   * What a timed run of many checks may change in each.
+   *
+   * @param allowsPartial whether runs that the clock ended before the check's goals count as a
+   *     sample
+   * @param aims whether runs begin again from the steps that pass probes
+   */
+  record Policy(boolean allowsPartial, boolean aims) {
+    static final Policy PLAIN = new Policy(false, false);
+  }
 
-Policy policy = Policy.PLAIN;
+  Policy policy = Policy.PLAIN;
 
-private final Check check;
+  private final Check check;
   private final Options options;
 
   /** Null unless it shares its time with other checks. */
@@ -176,9 +177,9 @@ private final Check check;
     try (var workerPool = new WorkerPool(options)) {
       checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       checkSession.aims = policy.aims();
-if (isOnAgenda()) {
-  share.favourWhile(this::isBehind);
-}
+      if (isOnAgenda()) {
+        share.favourWhile(this::isBehind);
+      }
       Verdict verdict =
           workerPool.supervise(
               this::search, this::reportProgress, checkSession.resourceLimits::isTimeUp);
@@ -194,9 +195,9 @@ if (isOnAgenda()) {
         return unfinished(searchInconclusive.getMessage());
       }
       summarize(searchInconclusive.getMessage());
-if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
-  return partial(List.of("the search as it is declared"));
-}
+      if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
+        return partial(List.of("the search as it is declared"));
+      }
       checkSession.resourceLimits.liftTimeLimit();
       return result(
           Verdict.INCONCLUSIVE,
@@ -211,31 +212,35 @@ if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
   }
 
   private boolean isBehind() {
-  return check.search().samples()
-      ? checkSession.schedules.sum() == 0 || !checkSession.coverage.missing().isEmpty()
-      : missedByScouts == null;
-}
+    return check.search().samples()
+        ? checkSession.schedules.sum() == 0 || !checkSession.coverage.missing().isEmpty()
+        : missedByScouts == null;
+  }
 
-/** One that has made as many runs as it would without a clock has not merely lacked time. */
-private boolean mayBePartial() {
-  long runs = checkSession.schedules.sum();
-  return policy.allowsPartial() && !isCalledOff() && checkSession.steps.sum() > 0 && runs < mostRuns(check.search());
-}
+  /** One that has made as many runs as it would without a clock has not merely lacked time. */
+  private boolean mayBePartial() {
+    long runs = checkSession.schedules.sum();
+    return policy.allowsPartial()
+        && !isCalledOff()
+        && checkSession.steps.sum() > 0
+        && runs < mostRuns(check.search());
+  }
 
-private static double mostRuns(Search search) {
-  return switch (search) {
-    case Search.Exhaustive _ -> Double.POSITIVE_INFINITY;
-    case Search.Deep deep -> deep.runs() * (1.0 + MORE_ROUNDS_FOR_GOALS) * RunBatch.RUNS_PER_RESTART;
-    case Search.Staged staged -> mostRuns(staged.finder()) + mostRuns(staged.then());
-  };
-}
+  private static double mostRuns(Search search) {
+    return switch (search) {
+      case Search.Exhaustive _ -> Double.POSITIVE_INFINITY;
+      case Search.Deep deep ->
+          deep.runs() * (1.0 + MORE_ROUNDS_FOR_GOALS) * RunBatch.RUNS_PER_RESTART;
+      case Search.Staged staged -> mostRuns(staged.finder()) + mostRuns(staged.then());
+    };
+  }
 
-private Result partial(List<String> missing) {
-  covered.add(Result.PARTIAL + String.join(", ", missing));
-  return result(Verdict.SAMPLED, null, null);
-}
+  private Result partial(List<String> missing) {
+    covered.add(Result.PARTIAL + String.join(", ", missing));
+    return result(Verdict.SAMPLED, null, null);
+  }
 
-private boolean isOnAgenda() {
+  private boolean isOnAgenda() {
     return share != null && options.time() != null;
   }
 
@@ -354,8 +359,8 @@ private boolean isOnAgenda() {
     List<String> missing =
         checkSession.coverage.missing().stream().filter(missedByScouts::contains).toList();
     if (!missing.isEmpty() && mayBePartial()) {
-return partial(missing);
-} else if (!missing.isEmpty()) {
+      return partial(missing);
+    } else if (!missing.isEmpty()) {
       covered.add("it had yet to reach " + String.join(", ", missing));
     }
     return result(missing.isEmpty() ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
@@ -430,9 +435,9 @@ return partial(missing);
 
   private Result unreached(List<String> missing) {
     // A search that the clock ended may simply not have got there yet.
-if (check.search().samples() && mayBePartial()) {
-  return partial(missing);
-} else if (check.search().samples() && checkSession.resourceLimits.isTimed()) {
+    if (check.search().samples() && mayBePartial()) {
+      return partial(missing);
+    } else if (check.search().samples() && checkSession.resourceLimits.isTimed()) {
       covered.add("ran out of time before reaching " + String.join(", ", missing));
     } else {
       covered.add(SearchInconclusive.unreached(missing).getMessage());

@@ -1,10 +1,10 @@
 package dev.piecewise.checker.search;
 
-import dev.piecewise.checker.agent.WatchedThread;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search.Strategy;
+import dev.piecewise.checker.agent.WatchedThread;
 import dev.piecewise.checker.search.RareStates.Way;
 import dev.piecewise.checker.search.Scheduler.Weather;
 import dev.piecewise.checker.step.Counterexample;
@@ -45,9 +45,9 @@ final class RunBatch {
   private static final double SPARED = 0.6;
 
   /** The share of restarts that begin at the edit, once a run has reached it. */
-private static final double AT_THE_EDIT = 0.6;
+  private static final double AT_THE_EDIT = 0.6;
 
-private static final double AFTERSHOCK = 0.5;
+  private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
 
   private static final List<Limit> BUDGETS =
@@ -65,9 +65,9 @@ private static final double AFTERSHOCK = 0.5;
   private final List<RareStates> rare;
 
   /** The states just after steps through edited lines, by the branches that they took there. */
-private final RareStates edited = new RareStates();
+  private final RareStates edited = new RareStates();
 
-private long attempts;
+  private long attempts;
   private long freshRuns;
   private long freshSteps;
   private long restartedSteps;
@@ -90,7 +90,7 @@ private long attempts;
       checkSession.limitAcceptor();
       RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
       from = edited.size() > 0 && random.nextDouble() < AT_THE_EDIT ? edited : from;
-if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
+      if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
         restart(from.pick(random));
       } else {
         begin(run);
@@ -219,7 +219,7 @@ if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
     StateNovelty stateNovelty = rare.isEmpty() ? null : new StateNovelty(world);
     int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
     WatchedThread.takeProbesPassed();
-do {
+    do {
       if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
         checkSession.resourceLimits.takeTurn();
         if (checkSession.resourceLimits.isTimeUp()) {
@@ -294,9 +294,13 @@ do {
     for (int each = 0; each < kinds.length; each++) {
       rare.get(each).visit(kinds[each], attempts, way, spent);
     }
-long probes = checkSession.aims ? WatchedThread.takeProbesPassed() : 0;
-if (probes != 0) {
-  edited.visit(StepFeatures.mix(probes, kinds[StateNovelty.Aspect.CHANGE.ordinal()]), attempts, way, spent);
-}
+    long probes = checkSession.aims ? WatchedThread.takeProbesPassed() : 0;
+    if (probes != 0) {
+      edited.visit(
+          StepFeatures.mix(probes, kinds[StateNovelty.Aspect.CHANGE.ordinal()]),
+          attempts,
+          way,
+          spent);
+    }
   }
 }

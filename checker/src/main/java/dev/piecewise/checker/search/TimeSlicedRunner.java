@@ -1,13 +1,11 @@
 package dev.piecewise.checker.search;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import dev.piecewise.checker.aim.Probes;
-import dev.piecewise.checker.aim.Aim;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.aim.Aim;
+import dev.piecewise.checker.aim.Probes;
 import dev.piecewise.checker.step.CpuScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -31,7 +31,7 @@ public final class TimeSlicedRunner {
 
   private static final long AIM_PERIOD_MILLIS = 100;
 
-/** How many exhaustive searches may be at their memory limit together. */
+  /** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;
 
   /** A check, and how to run it. Its threads, time and memory are those of the whole agenda. */
@@ -44,16 +44,16 @@ public final class TimeSlicedRunner {
 
   private final List<Item> items;
   private final Duration time;
-private final int threads;
+  private final int threads;
   private final CpuScheduler cpuScheduler;
   private final Runnable onViolation;
   private final long startNanos = System.nanoTime();
   private final int deep;
 
-/** Null unless probes are counted. */
-private Probes probes;
+  /** Null unless probes are counted. */
+  private Probes probes;
 
-private Checker.Policy policy = Checker.Policy.PLAIN;
+  private Checker.Policy policy = Checker.Policy.PLAIN;
 
   /**
    * Starts the clock.
@@ -65,7 +65,7 @@ private Checker.Policy policy = Checker.Policy.PLAIN;
       List<Item> items, int threads, Duration time, boolean keepGoing, Runnable alarm) {
     this.items = items;
     this.time = time;
-this.threads = threads;
+    this.threads = threads;
     cpuScheduler = new CpuScheduler(threads);
     onViolation =
         () -> {
@@ -78,34 +78,35 @@ this.threads = threads;
   }
 
   /** Counts the probes that each check passes. */
-public void count(Probes installed) {
-  probes = installed;
-}
+  public void count(Probes installed) {
+    probes = installed;
+  }
 
-/** Lets a check that the clock ends before its goals be a sample, which says so. */
-public void allowPartialSamples() {
-  policy = new Checker.Policy(true, policy.aims());
-}
+  /** Lets a check that the clock ends before its goals be a sample, which says so. */
+  public void allowPartialSamples() {
+    policy = new Checker.Policy(true, policy.aims());
+  }
 
-/** Gives most of the time to the checks, and to the runs, that pass some probes. */
-public void aimAt(Probes edited) {
-  count(edited);
-  policy = new Checker.Policy(policy.allowsPartial(), true);
-}
+  /** Gives most of the time to the checks, and to the runs, that pass some probes. */
+  public void aimAt(Probes edited) {
+    count(edited);
+    policy = new Checker.Policy(policy.allowsPartial(), true);
+  }
 
-/** Tells of each result as it comes, one at a time, and returns them in the items' order. */
+  /** Tells of each result as it comes, one at a time, and returns them in the items' order. */
   public List<Result> run(Consumer<Result> listener) {
     var results = new ArrayList<CompletableFuture<Result>>();
     List<CpuScheduler.Share> shares = items.stream().map(this::shareOf).toList();
-try (var aiming = Executors.newSingleThreadScheduledExecutor(); var supervisors = Executors.newCachedThreadPool()) {
-  if (policy.aims()) {
-    keepAiming(shares, aiming);
-  }
-  for (Item item : items) {
-    CpuScheduler.Share share = shares.get(results.size());
-    results.add(CompletableFuture.supplyAsync(() -> run(item, share, listener), supervisors));
-  }
-}
+    try (var aiming = Executors.newSingleThreadScheduledExecutor();
+        var supervisors = Executors.newCachedThreadPool()) {
+      if (policy.aims()) {
+        keepAiming(shares, aiming);
+      }
+      for (Item item : items) {
+        CpuScheduler.Share share = shares.get(results.size());
+        results.add(CompletableFuture.supplyAsync(() -> run(item, share, listener), supervisors));
+      }
+    }
     try {
       return results.stream().map(CompletableFuture::join).toList();
     } catch (CompletionException wrapper) {
@@ -114,26 +115,29 @@ try (var aiming = Executors.newSingleThreadScheduledExecutor(); var supervisors 
   }
 
   private CpuScheduler.Share shareOf(Item item) {
-  CpuScheduler.Share share = cpuScheduler.new Share(weightOf(item.check.search()));
-  if (probes != null) {
-    share.countProbesIn(probes.hitsOf(item.check.name()));
+    CpuScheduler.Share share = cpuScheduler.new Share(weightOf(item.check.search()));
+    if (probes != null) {
+      share.countProbesIn(probes.hitsOf(item.check.name()));
+    }
+    return share;
   }
-  return share;
-}
 
-/** In the second half, each check that has yet to reach its goals gets its even share after all. */
-private void keepAiming(List<CpuScheduler.Share> shares, ScheduledExecutorService aiming) {
-  var aim = new Aim(probes);
-  for (int index = 0; index < items.size(); index++) {
-    aim.add(items.get(index).check.name(), items.get(index).options.suite(), shares.get(index));
+  /**
+   * In the second half, each check that has yet to reach its goals gets its even share after all.
+   */
+  private void keepAiming(List<CpuScheduler.Share> shares, ScheduledExecutorService aiming) {
+    var aim = new Aim(probes);
+    for (int index = 0; index < items.size(); index++) {
+      aim.add(items.get(index).check.name(), items.get(index).options.suite(), shares.get(index));
+    }
+    aim.update(0);
+    double evenSeconds = time.toMillis() / 1e3 * threads / items.size();
+    Runnable update =
+        () -> aim.update(timeLeft().compareTo(time.dividedBy(2)) < 0 ? evenSeconds : 0);
+    var _ = aiming.scheduleWithFixedDelay(update, 0, AIM_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
-  aim.update(0);
-  double evenSeconds = time.toMillis() / 1e3 * threads / items.size();
-  Runnable update = () -> aim.update(timeLeft().compareTo(time.dividedBy(2)) < 0 ? evenSeconds : 0);
-  var _ = aiming.scheduleWithFixedDelay(update, 0, AIM_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-}
 
-private Duration timeLeft() {
+  private Duration timeLeft() {
     return time.minusNanos(System.nanoTime() - startNanos);
   }
 
@@ -156,8 +160,9 @@ private Duration timeLeft() {
             .time(timeLeft())
             .memoryBytes(
                 all.memoryBytes() / (samples ? deep : Math.min(LARGE_SEARCHES, items.size())));
-    try { var checker = new Checker(item.check, own, share, onViolation);
-checker.policy = policy;
+    try {
+      var checker = new Checker(item.check, own, share, onViolation);
+      checker.policy = policy;
       Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
         listener.accept(result);

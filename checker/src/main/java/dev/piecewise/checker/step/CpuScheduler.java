@@ -42,8 +42,8 @@ public final class CpuScheduler {
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
     private volatile double emphasis = 1;
-private volatile ProbeHits hits;
-private long usedNanos;
+    private volatile ProbeHits hits;
+    private long usedNanos;
 
     public Share(double weight) {
       this.weight = weight;
@@ -55,20 +55,20 @@ private long usedNanos;
     }
 
     public boolean isBehind() {
-  return favoured.getAsBoolean();
-}
+      return favoured.getAsBoolean();
+    }
 
-/** Multiplies its weight, from the next turn that is dealt. */
-public void emphasize(double factor) {
-  emphasis = factor;
-}
+    /** Multiplies its weight, from the next turn that is dealt. */
+    public void emphasize(double factor) {
+      emphasis = factor;
+    }
 
-/** Has the threads that take its turns count the probes that they pass. */
-public void countProbesIn(ProbeHits counts) {
-  hits = counts;
-}
+    /** Has the threads that take its turns count the probes that they pass. */
+    public void countProbesIn(ProbeHits counts) {
+      hits = counts;
+    }
 
-public double usedSeconds() {
+    public double usedSeconds() {
       synchronized (CpuScheduler.this) {
         return usedNanos / 1e9;
       }
@@ -90,7 +90,7 @@ public double usedSeconds() {
         }
         next.dealt.acquireUninterruptibly();
         searchWorker.turn = next;
-searchWorker.countProbesIn(hits);
+        searchWorker.countProbesIn(hits);
       }
     }
   }
@@ -108,10 +108,10 @@ searchWorker.countProbesIn(hits);
     }
 
     private double rank() {
-return (share.usedNanos + SHORTEST_NANOS) / (weight * share.emphasis);
-}
+      return (share.usedNanos + SHORTEST_NANOS) / (weight * share.emphasis);
+    }
 
-/** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
+    /** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
     private void begin() {
       long nanos = Math.clamp((long) (GROWTH * share.usedNanos), SHORTEST_NANOS, LONGEST_NANOS);
       share.usedNanos += nanos;
@@ -133,9 +133,7 @@ return (share.usedNanos + SHORTEST_NANOS) / (weight * share.emphasis);
 
   private void deal() {
     for (; free > 0 && !waiting.isEmpty(); free--) {
-      Turn next =
-          Collections.min(
-              waiting, Comparator.comparingDouble(Turn::rank));
+      Turn next = Collections.min(waiting, Comparator.comparingDouble(Turn::rank));
       waiting.remove(next);
       next.begin();
     }

@@ -1,15 +1,16 @@
 package dev.piecewise.cli.check;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.piecewise.checker.aim.Edit;
-import java.util.List;
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.piecewise.checker.aim.Edit;
 import dev.piecewise.checker.aim.Probe;
 import dev.piecewise.checker.aim.Probes;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
 /** The report of {@code check --branches}. */
 final class BranchReport {
   private BranchReport() {}

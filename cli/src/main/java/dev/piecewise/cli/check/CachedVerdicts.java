@@ -1,6 +1,5 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.cache.CodeHashes;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Check;
@@ -9,6 +8,7 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.cache.ChangesSincePass;
 import dev.piecewise.checker.cache.ClassPath;
 import dev.piecewise.checker.cache.CodeFingerprints;
+import dev.piecewise.checker.cache.CodeHashes;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.cache.VerdictCache;
 import dev.piecewise.checker.coverage.CoverageHits;
@@ -38,7 +38,7 @@ final class CachedVerdicts {
   /** Null until it is needed: under --all, a search need not wait for it. */
   private CodeFingerprints codeFingerprints;
 
-private CodeHashes codeHashes;
+  private CodeHashes codeHashes;
 
   CachedVerdicts(Path folder, Consumer<String> say) {
     verdictCache = new VerdictCache(folder);
@@ -47,9 +47,9 @@ private CodeHashes codeHashes;
 
   private synchronized CodeFingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
     if (codeFingerprints == null) {
-codeHashes = verdictCache.codeHashes();
-codeFingerprints = CodeFingerprints.ofThisProcess(codeHashes);
-}
+      codeHashes = verdictCache.codeHashes();
+      codeFingerprints = CodeFingerprints.ofThisProcess(codeHashes);
+    }
     return bySuite.computeIfAbsent(suite, codeFingerprints::of);
   }
 
@@ -103,10 +103,10 @@ codeFingerprints = CodeFingerprints.ofThisProcess(codeHashes);
       return;
     }
     try {
-if (!codes.isEmpty()) {
-verdictCache.keep(codeHashes);
-}
-for (int index : codes.keySet()) {
+      if (!codes.isEmpty()) {
+        verdictCache.keep(codeHashes);
+      }
+      for (int index : codes.keySet()) {
         noteChanges(results.get(index), codes.get(index));
         verdictCache.learn(
             results.get(index), codes.get(index), given, reachedBy(entries.get(index)));
@@ -131,13 +131,14 @@ for (int index : codes.keySet()) {
   }
 
   /** The classes on which the suites of some checks are known to depend. */
-Set<String> classesOf(List<Catalogue.Entry> entries) {
-  var classes = new HashSet<String>();
-  entries.forEach(entry -> codeOf(entry).ifPresent(code -> classes.addAll(code.classes().keySet())));
-  return classes;
-}
+  Set<String> classesOf(List<Catalogue.Entry> entries) {
+    var classes = new HashSet<String>();
+    entries.forEach(
+        entry -> codeOf(entry).ifPresent(code -> classes.addAll(code.classes().keySet())));
+    return classes;
+  }
 
-/** For a check that has failed, if it has ever passed here. */
+  /** For a check that has failed, if it has ever passed here. */
   Optional<ChangesSincePass> changesOf(Check check) {
     return Optional.ofNullable(changes.get(check.name()));
   }

@@ -1,11 +1,5 @@
 package dev.piecewise.cli.check;
 
-import dev.piecewise.checker.step.SearchInconclusive;
-import dev.piecewise.checker.cache.ClassPath;
-import dev.piecewise.checker.aim.Probes;
-import dev.piecewise.checker.aim.Edit;
-import java.util.stream.IntStream;
-import java.util.Set;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,11 +12,15 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.aim.Edit;
+import dev.piecewise.checker.aim.Probes;
+import dev.piecewise.checker.cache.ClassPath;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.drift.OverApproximation;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.search.CheckRunner;
 import dev.piecewise.checker.search.TimeSlicedRunner;
+import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.cli.view.PlanPage;
 import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.Exit;
@@ -37,12 +35,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,9 +60,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   private static final Duration LONG_TIME = Duration.ofHours(2);
 
   /** With a larger share of partial samples, the time was too short for a verdict on all checks. */
-private static final double MOST_PARTIAL = 1 / 3.0;
+  private static final double MOST_PARTIAL = 1 / 3.0;
 
-@Parameters(
+  @Parameters(
       paramLabel = "NAME",
       description = "A check, a plan, or the first part of checks' names.")
   private List<String> names = List.of();
@@ -158,19 +158,23 @@ private static final double MOST_PARTIAL = 1 / 3.0;
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
   /**
- * Shows what no check reaches. It is off since counting slows every search, and nothing can be
- * recalled. Turn it on after adding code or checks. See journal/step-rules.md.
- */
-@Option(names = "--branches", split = ",", paramLabel = "PACKAGE", description = "Run the checks anew, and list the branches of these packages that none takes.")
-private Set<String> branches = Set.of();
+   * Shows what no check reaches. It is off since counting slows every search, and nothing can be
+   * recalled. Turn it on after adding code or checks. See journal/step-rules.md.
+   */
+  @Option(
+      names = "--branches",
+      split = ",",
+      paramLabel = "PACKAGE",
+      description = "Run the checks anew, and list the branches of these packages that none takes.")
+  private Set<String> branches = Set.of();
 
-/** Null unless all checks run against the clock. */
-private Gate gate;
+  /** Null unless all checks run against the clock. */
+  private Gate gate;
 
-/** Null unless branches are counted. */
-private Probes branchProbes;
+  /** Null unless branches are counted. */
+  private Probes branchProbes;
 
-private volatile boolean calledOff;
+  private volatile boolean calledOff;
   private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
 
@@ -187,7 +191,7 @@ private volatile boolean calledOff;
     }
     try {
       installProbes();
-Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
+      Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
       List<Catalogue.Entry> selected =
           list && names.isEmpty() && !whole
               ? catalogue.all()
@@ -214,23 +218,24 @@ Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
   }
 
   private boolean isGate() {
-  return time != null && names.isEmpty() && !whole && !list && !slack;
-}
-
-private void installProbes() throws IOException {
-  if (!branches.isEmpty()) {
-    Edit everything = Edit.ofAll(ClassPath.ofThisProcess().entries(), branches);
-    if (everything.isEmpty()) {
-      throw new Exit(Exit.BAD_INPUT, "there is no class in " + String.join(" or ", branches) + ".");
-    }
-    all = true;
-    branchProbes = Probes.install(everything);
-  } else if (isGate()) {
-    gate = new Gate(verdicts, !all, this::say);
+    return time != null && names.isEmpty() && !whole && !list && !slack;
   }
-}
 
-/** Runs code that may set off the suites' initializers, which the agent must see. */
+  private void installProbes() throws IOException {
+    if (!branches.isEmpty()) {
+      Edit everything = Edit.ofAll(ClassPath.ofThisProcess().entries(), branches);
+      if (everything.isEmpty()) {
+        throw new Exit(
+            Exit.BAD_INPUT, "there is no class in " + String.join(" or ", branches) + ".");
+      }
+      all = true;
+      branchProbes = Probes.install(everything);
+    } else if (isGate()) {
+      gate = new Gate(verdicts, !all, this::say);
+    }
+  }
+
+  /** Runs code that may set off the suites' initializers, which the agent must see. */
   private <T> T watched(Supplier<T> code) {
     return list ? code.get() : NondeterminismDetector.watch(code).value();
   }
@@ -317,11 +322,14 @@ private void installProbes() throws IOException {
         sound.orElse(List.of()).stream()
             .map(assumeGuaranteeRules -> assumeGuaranteeRules.describe(results))
             .toList();
-    List<String> partial = results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
-int code =
+    List<String> partial =
+        results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
+    int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
-            : sound.isPresent() && partial.size() <= MOST_PARTIAL * results.size() && results.stream().allMatch(result -> result.verdict().passed())
+            : sound.isPresent()
+                    && partial.size() <= MOST_PARTIAL * results.size()
+                    && results.stream().allMatch(result -> result.verdict().passed())
                 ? Exit.HELD
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
@@ -340,10 +348,12 @@ int code =
       verified.forEach(argument -> say("\n" + argument));
     }
     reportReach(selected, results, cachedVerdicts, code);
-if (code != Exit.FAILED && !partial.isEmpty()) {
-say("\nPartial, since the time ended before all their goals were reached: " + Gate.some(partial));
-}
-if (page != null) {
+    if (code != Exit.FAILED && !partial.isEmpty()) {
+      say(
+          "\nPartial, since the time ended before all their goals were reached: "
+              + Gate.some(partial));
+    }
+    if (page != null) {
       PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
@@ -354,31 +364,42 @@ if (page != null) {
             + results.stream().filter(result -> result.verdict().passed()).count()
             + " of "
             + results.size()
-            + " checks held" + (code == Exit.FAILED || partial.isEmpty() ? "" : "; " + partial.size() + " are only partial samples")
+            + " checks held"
+            + (code == Exit.FAILED || partial.isEmpty()
+                ? ""
+                : "; " + partial.size() + " are only partial samples")
             + (remembered == 0
                 ? ""
                 : "; " + remembered + " were remembered (--all runs them again)"));
     return code;
   }
 
-  private void reportReach(List<Catalogue.Entry> selected, List<Result> results, CachedVerdicts cachedVerdicts, int code) {
-  if (branchProbes != null) {
-    BranchReport.write(branchProbes, document.putArray("branches"), this::say);
+  private void reportReach(
+      List<Catalogue.Entry> selected,
+      List<Result> results,
+      CachedVerdicts cachedVerdicts,
+      int code) {
+    if (branchProbes != null) {
+      BranchReport.write(branchProbes, document.putArray("branches"), this::say);
+    }
+    List<Catalogue.Entry> ran =
+        IntStream.range(0, results.size())
+            .filter(at -> results.get(at).verdict() != Verdict.REMEMBERED)
+            .mapToObj(selected::get)
+            .toList();
+    if (isAimed() && code != Exit.FAILED && !ran.isEmpty()) {
+      gate.report(cachedVerdicts.classesOf(ran), document.putObject("edit"));
+    }
+    if (gate != null && code == Exit.HELD) {
+      gate.notePass();
+    }
   }
-  List<Catalogue.Entry> ran = IntStream.range(0, results.size()).filter(at -> results.get(at).verdict() != Verdict.REMEMBERED).mapToObj(selected::get).toList();
-  if (isAimed() && code != Exit.FAILED && !ran.isEmpty()) {
-    gate.report(cachedVerdicts.classesOf(ran), document.putObject("edit"));
-  }
-  if (gate != null && code == Exit.HELD) {
-    gate.notePass();
-  }
-}
 
-private boolean isAimed() {
-  return gate != null && !gate.probes().all().isEmpty();
-}
+  private boolean isAimed() {
+    return gate != null && !gate.probes().all().isEmpty();
+  }
 
-private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
+  private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
     var results = new HashMap<String, Result>();
     var unknown = new ArrayList<Catalogue.Entry>();
     for (Catalogue.Entry entry : selected) {
@@ -412,10 +433,10 @@ private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts 
 
   private SearchEffort effortOf(List<Catalogue.Entry> sharing) {
     if (time == null) {
-  return SearchEffort.asDeclared(seed);
-}
-SearchEffort effort = SearchEffort.timed(seed, time, threads, sharing.size());
-return isGate() ? effort.inGate() : effort;
+      return SearchEffort.asDeclared(seed);
+    }
+    SearchEffort effort = SearchEffort.timed(seed, time, threads, sharing.size());
+    return isGate() ? effort.inGate() : effort;
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
@@ -428,7 +449,8 @@ return isGate() ? effort.inGate() : effort;
               progressDisplay.finish(
                   result.check().name(),
                   () -> {
-                    if (time == null || (result.verdict() != Verdict.VIOLATED && !isMerelyCalledOff(result))) {
+                    if (time == null
+                        || (result.verdict() != Verdict.VIOLATED && !isMerelyCalledOff(result))) {
                       say(result.report());
                     }
                   });
@@ -446,23 +468,25 @@ return isGate() ? effort.inGate() : effort;
   }
 
   private boolean isMerelyCalledOff(Result result) {
-  return calledOff && result.trace().isEmpty() && !SearchInconclusive.raisesAlarm(result.summary());
-}
-
-private TimeSlicedRunner runnerOf(List<TimeSlicedRunner.Item> items) {
-  var runner = new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind);
-  if (isGate()) {
-    runner.allowPartialSamples();
+    return calledOff
+        && result.trace().isEmpty()
+        && !SearchInconclusive.raisesAlarm(result.summary());
   }
-  if (isAimed()) {
-    runner.aimAt(gate.probes());
-  } else if (branchProbes != null) {
-    runner.count(branchProbes);
-  }
-  return runner;
-}
 
-private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
+  private TimeSlicedRunner runnerOf(List<TimeSlicedRunner.Item> items) {
+    var runner = new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind);
+    if (isGate()) {
+      runner.allowPartialSamples();
+    }
+    if (isAimed()) {
+      runner.aimAt(gate.probes());
+    } else if (branchProbes != null) {
+      runner.count(branchProbes);
+    }
+    return runner;
+  }
+
+  private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
     Check check = entry.check();
     return new TimeSlicedRunner.Item(
         noStepRules ? check.withoutStepRules() : check,
@@ -498,7 +522,8 @@ private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay prog
         .put("blames", result.violation().map(Violation::blames).orElse(null))
         .put("trace", result.trace().map(file -> file.toAbsolutePath().toString()).orElse(null))
         .put("violation", result.violation().map(Violation::headline).orElse(null))
-        .put("steps", result.steps()).put("partial", result.isPartial())
+        .put("steps", result.steps())
+        .put("partial", result.isPartial())
         .put("stored_bytes", result.storedBytes())
         .put("covered", result.summary());
   }

@@ -1,24 +1,25 @@
 package dev.piecewise.cli.check;
 
-import java.util.ServiceLoader;
-import dev.piecewise.checker.aim.Baselines;
-import dev.piecewise.checker.Check;
-import dev.piecewise.checker.aim.ClassFiles;
-import dev.piecewise.checker.cache.ClassPath;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import dev.piecewise.checker.aim.Edit;
-import java.io.IOException;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.aim.Baselines;
+import dev.piecewise.checker.aim.ClassFiles;
+import dev.piecewise.checker.aim.Edit;
 import dev.piecewise.checker.aim.Probe;
 import dev.piecewise.checker.aim.Probes;
+import dev.piecewise.checker.cache.ClassPath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.piecewise.checker.Suite;
+
 /** What a timed run of all checks adds: it finds the edit, and tells what of it was reached. */
 final class Gate {
   private static final int MOST_SHOWN = 12;
@@ -37,7 +38,7 @@ final class Gate {
    *
    * @param recalls whether to look at the versions that have passed before
    */
-  Gate( Path verdicts, boolean recalls, Consumer<String> say) {
+  Gate(Path verdicts, boolean recalls, Consumer<String> say) {
     baselines = new Baselines(verdicts.resolve("passed-versions"));
     this.say = say;
     project =

@@ -1,19 +1,20 @@
 package dev.piecewise.store.proof;
 
-import dev.piecewise.store.contracts.store.model.AnyStoreClient;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import java.util.List;
 import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Piece;
-import dev.piecewise.store.replication.Replica;
 import dev.piecewise.checker.Search;
-import dev.piecewise.store.contracts.store.Store;
-import dev.piecewise.store.contracts.store.model.StorePieces;
 import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.AnyStoreClient;
+import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.replication.Replica;
+import java.util.List;
+
 /**
- * The real stack serves the clients of its healthy nodes, while a node stays stopped, a disk hung or
- * a link cut. All clients want the same keys, so none may stay locked by the others' attempts.
+ * The real stack serves the clients of its healthy nodes, while a node stays stopped, a disk hung
+ * or a link cut. All clients want the same keys, so none may stay locked by the others' attempts.
  */
 final class StoreOutageCheck {
   private static final List<Integer> NODES = StoreScenario.NODES;
@@ -31,7 +32,8 @@ final class StoreOutageCheck {
             .reachesMark("answered Committed", "recovered an undecided attempt")
             .search(
                 Search.deep(Bounds.standard().duplicates(4).inFlight(80), 120, 300)
-                    .from("every replica is trusted", StoreOutageCheck::allAreTrusted, founding, 4));
+                    .from(
+                        "every replica is trusted", StoreOutageCheck::allAreTrusted, founding, 4));
     for (int node : NODES) {
       int next = (node + 1) % NODES.size();
       int last = (node + 2) % NODES.size();
@@ -56,6 +58,7 @@ final class StoreOutageCheck {
   }
 
   private static boolean allAreTrusted(View view) {
-    return view.all(Replica.class).stream().allMatch(it -> it.hasStarted() && it.status().trusted());
+    return view.all(Replica.class).stream()
+        .allMatch(it -> it.hasStarted() && it.status().trusted());
   }
 }

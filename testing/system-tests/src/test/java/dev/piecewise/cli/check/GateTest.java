@@ -1,32 +1,25 @@
 package dev.piecewise.cli.check;
 
-import java.util.ArrayList;
-import dev.piecewise.checker.Bounds;
-import dev.piecewise.checker.Check;
-import dev.piecewise.checker.cache.ClassPath;
-import dev.piecewise.machine.Context;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.piecewise.machine.Interface;
-import java.util.List;
-import dev.piecewise.machine.Machine;
-import dev.piecewise.checker.plant.Overlay;
-import java.nio.file.Path;
-import dev.piecewise.checker.Piece;
-import dev.piecewise.cli.Piecewise;
-import dev.piecewise.checker.Result;
-import dev.piecewise.checker.Search;
-import dev.piecewise.checker.Suite;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.net.URL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.piecewise.checker.Result;
+import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.cache.ClassPath;
+import dev.piecewise.checker.plant.Overlay;
+import dev.piecewise.cli.Piecewise;
+import java.io.IOException;
+import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Enumeration;
+import java.util.List;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Edits a small project, and runs all its checks against the clock, each time in a new process. */
 public class GateTest {

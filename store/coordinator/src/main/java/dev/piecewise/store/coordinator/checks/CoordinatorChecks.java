@@ -28,7 +28,12 @@ public final class CoordinatorChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(exhaustive(), deep(), admission(), List.of(DepartureCheck.check(), SilentShardCheck.check()), lengthy())
+    return Stream.of(
+            exhaustive(),
+            deep(),
+            admission(),
+            List.of(DepartureCheck.check(), SilentShardCheck.check()),
+            lengthy())
         .flatMap(List::stream)
         .toList();
   }

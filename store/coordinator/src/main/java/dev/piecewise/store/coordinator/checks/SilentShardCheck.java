@@ -1,11 +1,12 @@
 package dev.piecewise.store.coordinator.checks;
 
-import dev.piecewise.store.contracts.store.model.AnyStoreClient;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Search;
 import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.model.AnyStoreClient;
+
 /** A coordinator answers every request, if only by a refusal, though a shard stays silent. */
 final class SilentShardCheck {
   private SilentShardCheck() {}

@@ -144,7 +144,8 @@ final class SplitChecks {
         .allReal("participant.split.long-lived", ShardWorkloads.LONG_LIVED, ERRATIC)
         .clockReadings(ShardWorkloads.DEADLINE_MILLIS - 1, ShardWorkloads.DEADLINE_MILLIS + 1)
         .reachesMark("finished a split", "forgot an id", "forgot a deleted key")
-        .drawingSettings().search(Search.deep(STORMY, 500, 800));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 500, 800));
   }
 
   /** A deadline that has expired stays so in the child, which takes the id's slot. */
@@ -194,7 +195,8 @@ final class SplitChecks {
         .allReal(
             "participant.split.resumed", ShardWorkloads.repeated(ShardWorkloads.SPLIT_BANK), STEADY)
         .invariant("money is conserved", ShardStates::moneyIsConserved)
-        .reachesMark("kept an earlier copy", "finished a split").drawingSettings()
+        .reachesMark("kept an earlier copy", "finished a split")
+        .drawingSettings()
         .search(
             Search.deep(bounds, 200, 600)
                 .from("a row changes behind a bookmark", ShardStates::aRowIsMarked, toMark, 4));
@@ -232,7 +234,8 @@ final class SplitChecks {
         .allReal("participant.split.large-values", ShardWorkloads.LARGE_VALUES, THOROUGH)
         .invariant("bodies match outlines", ShardStates::bodiesMatchOutlines)
         .reachesMark("finished a split", "fetched a large value")
-        .drawingSettings().search(Search.deep(STORMY, 300, 800));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 300, 800));
   }
 
   private static Check calledOff() {
@@ -241,7 +244,8 @@ final class SplitChecks {
         .moving()
         .allReal("participant.split.called-off", ShardWorkloads.WRITE_AND_READ, THOROUGH)
         .reachesMark("called a split off", "finished a split", "moved")
-        .drawingSettings().search(Search.deep(STORMY, 1_000, 400));
+        .drawingSettings()
+        .search(Search.deep(STORMY, 1_000, 400));
   }
 
   private static Check progress() {

@@ -1,25 +1,26 @@
 package dev.piecewise.store.placement.checks;
 
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
+import dev.piecewise.machine.Disk;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.shard.Resharding;
+import dev.piecewise.store.contracts.table.Table;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.DirectoryRows;
+import dev.piecewise.store.placement.UnwitnessedChanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import dev.piecewise.store.placement.DirectoryProtocol;
-import dev.piecewise.store.placement.DirectoryRows;
-import dev.piecewise.machine.Disk;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
-import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.Set;
-import dev.piecewise.checker.rules.StepRules;
-import dev.piecewise.store.contracts.table.Table;
-import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.checker.rules.Transition;
-import dev.piecewise.store.placement.UnwitnessedChanges;
-import dev.piecewise.store.contracts.placement.Witness;
+
 /**
  * The order in which a leader of the directory makes a change known: to its log, to the witness, to
  * its log again, and only then to nodes and shards. And what it must have heard to end a task.
@@ -168,7 +169,8 @@ final class DirectoryRules implements StepRules {
               || (now.share().isPresent() && was.share().isEmpty());
       boolean dropped = now.members().isEmpty() && !was.members().isEmpty();
       step.require(
-          (!succeeded || done.contains(was.epoch())) && (!dropped || cancelled.contains(was.epoch())),
+          (!succeeded || done.contains(was.epoch()))
+              && (!dropped || cancelled.contains(was.epoch())),
           "a move or split ends only as its shard has reported for that epoch",
           was,
           now);

@@ -1,18 +1,19 @@
 package dev.piecewise.store.placement.checks;
 
-import java.util.ArrayList;
-import dev.piecewise.store.placement.DirectoryProtocol;
-import dev.piecewise.store.placement.DirectoryRows;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.machine.Disk;
-import java.util.HashSet;
-import dev.piecewise.store.placement.NodeAgent;
-import java.util.Optional;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
-import java.util.Set;
-import dev.piecewise.checker.rules.StepRules;
 import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.checker.rules.Transition;
+import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.DirectoryRows;
+import dev.piecewise.store.placement.NodeAgent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
 /** When a node's agent may found, list and erase its replicas, and call itself ready. */
 final class NodeAgentRules implements StepRules {
   private final Set<Integer> leaving = new HashSet<>();
@@ -67,7 +68,11 @@ final class NodeAgentRules implements StepRules {
           step.require(
               ownGroup(step, id)
                   .filter(it -> it.membersEpoch() == listing.membersEpoch())
-                  .filter(it -> listing.hosts().containsAll(durableTopology(step).remaining(it.electors())))
+                  .filter(
+                      it ->
+                          listing
+                              .hosts()
+                              .containsAll(durableTopology(step).remaining(it.electors())))
                   .isPresent(),
               "a replica is listed only as the durable topology lists it",
               id,

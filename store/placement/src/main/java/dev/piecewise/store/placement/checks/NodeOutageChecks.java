@@ -1,14 +1,15 @@
 package dev.piecewise.store.placement.checks;
 
 import dev.piecewise.checker.Check;
-import java.util.List;
 import dev.piecewise.checker.Outage;
-import dev.piecewise.store.contracts.placement.model.PlacementPieces;
 import dev.piecewise.checker.Search;
-import dev.piecewise.store.contracts.placement.Topology;
-import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
-import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import java.util.List;
+
 /** The replicas of a node that stays silent, or whose disk stays hung, are replaced. */
 final class NodeOutageChecks {
   /** It holds a shard, and never leads the directory. */

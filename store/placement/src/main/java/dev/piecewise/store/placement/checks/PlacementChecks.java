@@ -71,7 +71,8 @@ public final class PlacementChecks implements Suite {
             protocol(),
             PolicyChecks.all(),
             FaultDomainChecks.all(),
-            RemovalChecks.all(), NodeOutageChecks.all(),
+            RemovalChecks.all(),
+            NodeOutageChecks.all(),
             OldDiskChecks.all())
         .flatMap(List::stream)
         .toList();

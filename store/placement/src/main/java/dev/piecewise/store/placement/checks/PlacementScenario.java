@@ -143,8 +143,10 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
 
     Piece piece =
         Piece.real("placement")
-            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings)).obeying(NodeAgentRules::new)
-            .bind(PlacementDirectory.blueprint(founding, settings)).obeying(() -> new DirectoryRules(founding));
+            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
+            .obeying(NodeAgentRules::new)
+            .bind(PlacementDirectory.blueprint(founding, settings))
+            .obeying(() -> new DirectoryRules(founding));
     for (int node : nodes()) {
       piece =
           founding.member(node).isPresent()

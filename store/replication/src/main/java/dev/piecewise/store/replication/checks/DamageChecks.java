@@ -66,7 +66,9 @@ final class DamageChecks {
                 "at most two large commands wait for a follower's client",
                 DamageChecks::isReplayBounded)
             .search(deep(STORMY, 500)),
-        pausingReplay(LARGE.progress("large-commands", RESTARTS)).drawingSettings().search(deep(STORMY, 500)),
+        pausingReplay(LARGE.progress("large-commands", RESTARTS))
+            .drawingSettings()
+            .search(deep(STORMY, 500)),
         PATIENT
             .safety("short-silence", INTACT_DISK)
             .invariant(

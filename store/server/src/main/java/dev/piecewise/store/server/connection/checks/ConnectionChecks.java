@@ -232,7 +232,8 @@ public final class ConnectionChecks implements Suite {
         refinement("large-replies", LARGE_REPLIES, small).reachesMark(SHARED_AND_DROPPED),
         refinement("crash", AROUND_A_CRASH, Search.exhaustive(SMALL.mishaps(0).crashes(1)))
             .reaches("a crash", view -> view.crashes() == 1),
-        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200)).drawingSettings()
+        refinement("deep.calm", MIXED, Search.deep(LARGE.crashes(0).mishaps(0), 1_000, 200))
+            .drawingSettings()
             .reachesMark("reply touched", "went on after a decline", "reply DECLINED 0"),
         // Each write in doubt multiplies the model's states, so the two causes are tried apart.
         refinement("deep.refusals", MIXED, Search.deep(LARGE.crashes(0).mishaps(2), 128, 100))
@@ -244,7 +245,8 @@ public final class ConnectionChecks implements Suite {
             .reachesMark("went on after a decline"),
         progress("connection.answers.large-replies", LARGE_REPLIES, small)
             .reachesMark(SHARED_AND_DROPPED),
-        progress("connection.answers.deep", MIXED, Search.deep(LARGE, 5_000, 300)).drawingSettings()
+        progress("connection.answers.deep", MIXED, Search.deep(LARGE, 5_000, 300))
+            .drawingSettings()
             .reachesMark("went on after a decline")
             .reaches("three crashes", view -> view.crashes() >= 3));
   }

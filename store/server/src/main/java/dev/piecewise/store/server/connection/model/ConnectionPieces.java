@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.connection.model;
 
-import dev.piecewise.machine.Blueprint;
-import dev.piecewise.checker.rules.Draw;
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -28,16 +28,19 @@ public final class ConnectionPieces {
                 new Connection(
                     self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), settings),
             SocketProtocol.CONNECTION,
-            Store.CLIENT).drawnAs(draw -> drawn(draw, settings))
+            Store.CLIENT)
+        .drawnAs(draw -> drawn(draw, settings))
         .start(beside(coordinators, SocketProtocol.CONNECTION).toArray(Ref<?>[]::new));
   }
 
   private static Blueprint drawn(Draw draw, ConnectionSettings declared) {
-  ConnectionSettings mixed = draw.mixOf(List.of(declared, ConnectionSettings.STANDARD));
-  return new Blueprint(List.of(SocketProtocol.CONNECTION, Store.CLIENT), self -> new Connection(self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), mixed));
-}
+    ConnectionSettings mixed = draw.mixOf(List.of(declared, ConnectionSettings.STANDARD));
+    return new Blueprint(
+        List.of(SocketProtocol.CONNECTION, Store.CLIENT),
+        self -> new Connection(self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), mixed));
+  }
 
-public static Piece model(
+  public static Piece model(
       List<Ref<Store.Request>> coordinators, Map<Bytes, VersionedValue> opening) {
     return Piece.model("connection model")
         .share(() -> new ConnectionModel(opening), beside(coordinators, SocketProtocol.CONNECTION));
