@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -23,7 +23,7 @@ import java.util.zip.ZipOutputStream;
  *
  * @param byName with slashes
  */
-public record ClassFiles(SortedMap<String, Source> byName) {
+public record ClassFiles(NavigableMap<String, Source> byName) {
   private static final String SUFFIX = ".class";
 
   /** The jar or folder that holds a class. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 
@@ -18,8 +18,8 @@ import java.util.TreeMap;
  *
  * @param classes by their names, with slashes
  */
-public record Edit(SortedMap<String, ChangedClass> classes) {
-  public static final Edit NONE = new Edit(Collections.emptySortedMap());
+public record Edit(NavigableMap<String, ChangedClass> classes) {
+  public static final Edit NONE = new Edit(Collections.emptyNavigableMap());
 
   /** The new version of a class, and those of its lines that have changed. */
   public record ChangedClass(ClassModel model, SortedSet<Integer> lines) {}
@@ -43,7 +43,7 @@ public record Edit(SortedMap<String, ChangedClass> classes) {
   public static Edit ofAll(List<Path> classPath, Set<String> packages) throws IOException {
     ClassFiles all = ClassFiles.of(classPath, packages);
     all.byName().keySet().removeIf(name -> !packages.contains(packageOf(name)));
-    return between(new ClassFiles(Collections.emptySortedMap()), all);
+    return between(new ClassFiles(Collections.emptyNavigableMap()), all);
   }
 
   public static String packageOf(String type) {
