@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gathers what one thread has for other lanes, so that each is woken once for all of it. */
+/** Gathers what one thread has for one kind of inbox, so that each loop gets it all at once. */
 final class CrossLoopBatch {
   private static final class Bundle {
     final List<LoopTask> inputs = new ArrayList<>();
@@ -13,6 +13,12 @@ final class CrossLoopBatch {
   }
 
   private final Map<MachineLoop, Bundle> bundles = new HashMap<>();
+
+  private final Inbox.Kind kind;
+
+  CrossLoopBatch(Inbox.Kind kind) {
+    this.kind = kind;
+  }
 
   /** The size is known for remote messages only, and is 0 for the rest. */
   void add(MachineLoop machineLoop, LoopTask loopTask, int bytes) {
@@ -23,7 +29,7 @@ final class CrossLoopBatch {
 
   void flush() {
     if (!bundles.isEmpty()) {
-      bundles.forEach((machineLoop, bundle) -> machineLoop.post(bundle.inputs, bundle.bytes));
+      bundles.forEach((machineLoop, bundle) -> machineLoop.post(kind, bundle.inputs, bundle.bytes));
       bundles.clear();
     }
   }

@@ -7,70 +7,111 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
-/** Passes what the network hears to the lanes. Until it is opened, the node is deaf. */
-final class InboundDispatcher implements Network.Listener {
-  private record Audience(List<MachineLoop> lanes, BooleanSupplier congested) {}
+/**
+ * Passes what the network hears to the loops. Until it is opened, the node is deaf. A backlog of
+ * ordinary messages from peers makes it drop only more of those.
+ */
+final class InboundDispatcher {
+  /** A loop takes a bundle whole, however far behind it is, so a bundle must be small. */
+  private static final int MOST_GATHERED = 32;
 
   private final MachineRegistry machineRegistry;
   private final Set<Interface<?>> local;
+  private final Set<Interface<?>> urgent;
+  private final DataFolder folder;
   private final NodeHealth nodeHealth;
-  private final CrossLoopBatch crossLoopBatch = new CrossLoopBatch();
-  private volatile Audience audience = new Audience(List.of(), () -> true);
+
+  /** Null until it is opened. */
+  private volatile MachineLoopGroup loops;
 
   InboundDispatcher(
-      MachineRegistry machineRegistry, Set<Interface<?>> local, NodeHealth nodeHealth) {
-    this.local = local;
+      MachineRegistry machineRegistry,
+      NodeSettings settings,
+      DataFolder folder,
+      NodeHealth nodeHealth) {
     this.machineRegistry = machineRegistry;
+    this.local = settings.local;
+    this.urgent = settings.urgent;
+    this.folder = folder;
     this.nodeHealth = nodeHealth;
   }
 
-  void open(List<MachineLoop> lanes, BooleanSupplier congested) {
-    audience = new Audience(lanes, congested);
+  void open(MachineLoopGroup nodeLoops) {
+    loops = nodeLoops;
   }
 
-  @Override
-  public boolean hasRoom() {
-    return !audience.congested().getAsBoolean();
+  private boolean hasRoomForUrgentMessages() {
+    return loops != null
+        && !folder.isCongested()
+        && !loops.anyIsCongested(Inbox.Kind.URGENT)
+        && !loops.anyIsCongested(Inbox.Kind.LOCAL);
   }
 
-  @Override
-  public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
+  boolean hasRoomForAnyMessage() {
+    return hasRoomForUrgentMessages() && !loops.anyIsCongested(Inbox.Kind.REMOTE);
+  }
 
-    MachineInstance machineInstance = machineRegistry.find(to);
-    if (machineInstance == null) {
-      nodeHealth.mark(MachineRegistry.UNDELIVERABLE);
-    } else if (local.contains(to.face())) {
-      nodeHealth.mark("runtime: messages from afar to a local interface");
-    } else {
-      crossLoopBatch.add(
-          machineInstance.machineLoop,
-          new LoopTask.Letter(machineInstance, bytes, offset, length),
-          length);
+  /** A listener for one thread that reads sockets. */
+  Network.Listener newListener() {
+    return new ThreadListener();
+  }
+
+  private final class ThreadListener implements Network.Listener {
+    private final CrossLoopBatch urgentBatch = new CrossLoopBatch(Inbox.Kind.URGENT);
+    private final CrossLoopBatch remoteBatch = new CrossLoopBatch(Inbox.Kind.REMOTE);
+    private int gathered;
+
+    @Override
+    public boolean hasRoom() {
+      return hasRoomForUrgentMessages();
     }
-  }
 
-  @Override
-  public void flush() {
-    crossLoopBatch.flush();
-    audience.lanes().forEach(MachineLoop::wake);
-  }
-
-  @Override
-  public void suspect(int node) {
-    // What the node said before it fell silent comes first.
-    flush();
-    for (MachineLoop machineLoop : audience.lanes()) {
-      machineLoop.post(new LoopTask.Chore(() -> machineLoop.suspect(node)));
+    @Override
+    public void receive(Ref<?> to, byte[] bytes, int offset, int length) {
+      MachineInstance receiver = machineRegistry.find(to);
+      if (receiver == null) {
+        nodeHealth.mark(MachineRegistry.UNDELIVERABLE);
+        return;
+      }
+      var letter = new LoopTask.Letter(receiver, bytes, offset, length);
+      if (local.contains(to.face())) {
+        nodeHealth.mark("runtime: messages from afar to a local interface");
+      } else if (urgent.contains(to.face())) {
+        urgentBatch.add(receiver.machineLoop, letter, length);
+      } else if (receiver.machineLoop.isCongested(Inbox.Kind.REMOTE)) {
+        nodeHealth.mark(Network.DROPPED_WHILE_CONGESTED);
+      } else {
+        remoteBatch.add(receiver.machineLoop, letter, length);
+      }
+      if (++gathered == MOST_GATHERED) {
+        flush();
+      }
     }
-  }
 
-  @Override
-  public void count(String event) {
-    nodeHealth.mark(event);
-  }
+    @Override
+    public void flush() {
+      gathered = 0;
+      urgentBatch.flush();
+      remoteBatch.flush();
+    }
 
-  @Override
-  public void fail(Throwable cause) {
-    nodeHealth.fail(cause);
+    @Override
+    public void suspect(int node) {
+      if (loops != null) {
+        for (MachineLoop loop : loops.all()) {
+          loop.post(Inbox.Kind.URGENT, List.of(new LoopTask.Chore(() -> loop.suspect(node))), 0);
+        }
+      }
+    }
+
+    @Override
+    public void count(String event) {
+      nodeHealth.mark(event);
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+      nodeHealth.fail(cause);
+    }
   }
 }

@@ -6,11 +6,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What other threads have posted to a lane. Local links may neither drop nor block, so it is
- * bounded from outside. While any inbox is congested, the node takes nothing more from peers or
- * clients.
+ * Inputs that wait for a loop's turn. Any thread may add. Local links may neither drop nor block,
+ * so it is bounded from outside: while any inbox is congested, the node takes no new work.
  */
 final class Inbox {
+  /** A loop has an inbox of each kind, so that a backlog of one does not hold up the others. */
+  enum Kind {
+    /** Messages from peers to the interfaces of {@link NodeSettings#urgent}, and suspicions. */
+    URGENT,
+    /** All that begins on this node. */
+    LOCAL,
+    /** The other messages from peers. */
+    REMOTE
+  }
+
   /** What an input is assumed to hold, on top of any known size. */
   private static final int INPUT_BYTES = 512;
 
@@ -38,9 +47,8 @@ final class Inbox {
   int drainTo(Queue<LoopTask> ready, int enough) {
     long drainedBytes = 0;
     int moved = 0;
-    while (moved < enough && !bundles.isEmpty()) {
-      Bundle bundle = bundles.remove();
-      bundle.inputs().forEach(ready::add);
+    for (Bundle bundle; moved < enough && (bundle = bundles.poll()) != null; ) {
+      ready.addAll(bundle.inputs());
       moved += bundle.inputs().size();
       drainedBytes += bundle.bytes();
     }

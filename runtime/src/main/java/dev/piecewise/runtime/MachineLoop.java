@@ -16,68 +16,79 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * One thread and its machines. It works in <em>turns</em>: it takes what has arrived, runs handlers
- * until none is ready or the turn is used up, and only then passes on what they sent to other
- * threads and nodes. Between turns, an event loop serves its sockets.
+ * One thread, with its machines and its sockets to clients and peers. It polls the sockets and then
+ * takes a <em>turn</em>: it runs handlers until none is ready or the turn is used up, asks for one
+ * sync, and only then passes on what they sent, with one write to each peer.
  *
- * <p>On a busy node, a lane that has caught up sleeps until the {@link Network} starts the next
- * round, or a sync ends. So each turn has more to batch, and no single client wakes it.
+ * <p>A quiet loop blocks in its poll. A busy one that has caught up sleeps until its next
+ * <em>round</em>, so each turn has more to batch, and no single message wakes it.
  *
- * <p>Other threads may only {@link #post}, {@link #wake} it and ask {@link #isCongested}.
+ * <p>Other threads may only {@link #post} and ask {@link #isCongested}.
  */
 final class MachineLoop {
+  /** A turn takes so many inputs from each inbox, and so many timers. */
   private static final int TURN_ARRIVALS = 256;
-  private static final int TURN_INPUTS = 16 * TURN_ARRIVALS;
+
+  private static final int TURN_INPUTS = 32 * TURN_ARRIVALS;
 
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  final EventLoop executor;
+  final TurnEventLoop executor;
 
   private final NodeServices nodeServices;
-  private final Inbox inbox = new Inbox();
+  private final RoundTimer rounds;
+  private final Inbox urgent = new Inbox();
+  private final Inbox local = new Inbox();
+  private final Inbox remote = new Inbox();
   private final Queue<LoopTask> ready = new ArrayDeque<>();
   private final List<TimerEvent> soon = new ArrayList<>();
 
   private final Timers timers = new Timers();
   private final SuspicionWaiters suspicionWaiters;
   private final List<Envelope> sent = new ArrayList<>();
-  private final CrossLoopBatch crossLoopBatch = new CrossLoopBatch();
+  private final CrossLoopBatch crossLoopBatch = new CrossLoopBatch(Inbox.Kind.LOCAL);
   private final FrameBatcher frameBatcher;
-  private final AtomicBoolean turnComing = new AtomicBoolean();
-  private final Runnable turn = this::turn;
   private List<LoopTask> afterSync = new ArrayList<>();
-  private volatile Thread thread;
   private Future<?> alarm;
   private long alarmNanos;
+  private int turnsWithoutArrivals;
 
-  MachineLoop(EventLoop executor, NodeServices nodeServices) {
+  MachineLoop(
+      TurnEventLoop executor,
+      RoundTimer rounds,
+      FrameBatcher frameBatcher,
+      NodeServices nodeServices) {
     this.executor = executor;
+    this.rounds = rounds;
+    this.frameBatcher = frameBatcher;
     this.nodeServices = nodeServices;
     suspicionWaiters = new SuspicionWaiters(nodeServices.node(), nodeServices.network());
-    frameBatcher = nodeServices.network().newOutbox();
   }
 
   void post(LoopTask loopTask) {
-    post(List.of(loopTask), 0);
+    post(Inbox.Kind.LOCAL, List.of(loopTask), 0);
   }
 
-  void post(List<LoopTask> inputs, long knownBytes) {
+  void post(Inbox.Kind kind, List<LoopTask> inputs, long knownBytes) {
     if (nodeServices.health().hasEnded()) {
       return;
     }
-    if (!inbox.add(inputs, knownBytes)) {
+    if (!inbox(kind).add(inputs, knownBytes)) {
       nodeServices.health().fail(new IllegalStateException("a thread's inbox has overflowed"));
     }
-    askForTurn();
+    executor.interruptPoll();
   }
 
-  /** Ends its wait for the next round. */
-  void wake() {
-    LockSupport.unpark(thread);
+  boolean isCongested(Inbox.Kind kind) {
+    return inbox(kind).isCongested();
   }
 
-  boolean isCongested() {
-    return inbox.isCongested();
+  private Inbox inbox(Inbox.Kind kind) {
+    return switch (kind) {
+      case URGENT -> urgent;
+      case LOCAL -> local;
+      case REMOTE -> remote;
+    };
   }
 
   /** Held until the handler returns, which makes a handler one step, as it is in the checker. */
@@ -120,25 +131,16 @@ final class MachineLoop {
     ready.addAll(suspicionWaiters.take(node));
   }
 
-  private void askForTurn() {
-    if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
-      try {
-        executor.execute(turn);
-      } catch (RejectedExecutionException e) {
-        nodeServices.health().fail(e);
-      }
-    }
+  boolean hasWork() {
+    return !(ready.isEmpty() && urgent.isEmpty() && local.isEmpty() && remote.isEmpty())
+        && !nodeServices.health().hasEnded();
   }
 
-  private void turn() {
+  /** Takes a turn, and returns when the sockets should be polled again. */
+  void turn() {
     try {
-      // Taking no more than a turn can handle leaves any backlog where it is measured.
       long startNanos = System.nanoTime();
-      // Arrivals get some of every turn, even if machines here keep each other busy.
-      int room = Math.max(1, TURN_ARRIVALS - ready.size());
-      int arrivals = inbox.drainTo(ready, room);
-      readyDueTimers(startNanos);
-
+      boolean tookAll = admit(startNanos);
       if (!runHandlers()) {
         return;
       }
@@ -147,18 +149,8 @@ final class MachineLoop {
       frameBatcher.flush();
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
-      if (ready.isEmpty() && arrivals < room) {
-        awaitNextRound();
-      }
-      if (!ready.isEmpty() || !inbox.isEmpty()) {
-        // Scheduled even if it is due at once: an event loop runs all its plain tasks, and those
-        // that they add, before it looks at its sockets again.
-        var _ = executor.schedule(turn, 0, TimeUnit.NANOSECONDS);
-        return;
-      }
-      turnComing.set(false);
-      if (!inbox.isEmpty()) {
-        askForTurn();
+      if (tookAll && ready.isEmpty()) {
+        rounds.awaitNextRound();
       }
     } catch (RuntimeException | Error e) {
       nodeServices.health().fail(e);
@@ -167,10 +159,23 @@ final class MachineLoop {
     }
   }
 
-  /** The network has no rounds while no peer speaks, so the wait has a limit of its own. */
-  private void awaitNextRound() {
-    thread = Thread.currentThread();
-    LockSupport.parkNanos(2 * nodeServices.network().roundNanos());
+  /**
+   * Readies about as much as a turn can handle, which leaves any backlog where it is bounded: in an
+   * inbox, or among the timers. Returns whether nothing was left.
+   */
+  private boolean admit(long nowNanos) {
+    // Machines that keep each other busy for ever must not shut everything else out.
+    if (ready.size() >= TURN_INPUTS && turnsWithoutArrivals++ < ready.size() / TURN_INPUTS) {
+      return false;
+    }
+    turnsWithoutArrivals = 0;
+    int room = Math.max(1, TURN_ARRIVALS - ready.size());
+    int urgentInputs = urgent.drainTo(ready, room);
+    int localInputs = local.drainTo(ready, room);
+    int remoteInputs = remote.drainTo(ready, room);
+    int dueTimers = readyDueTimers(nowNanos, room);
+    rounds.countMessages(urgentInputs + remoteInputs);
+    return Math.max(Math.max(urgentInputs, remoteInputs), Math.max(localInputs, dueTimers)) < room;
   }
 
   private void startSync() {
@@ -183,8 +188,7 @@ final class MachineLoop {
           .sync(
               StorageKind.SHARED_LOG,
               () -> {
-                post(waiting, 0);
-                wake();
+                post(Inbox.Kind.LOCAL, waiting, 0);
                 markIfSlow("runtime: slow syncs", startNanos);
               });
     }
@@ -280,13 +284,16 @@ final class MachineLoop {
     }
   }
 
-  private void readyDueTimers(long now) {
-    for (TimerEvent timer = timers.earliest();
-        timer != null && timer.deadlineNanos - now <= 0;
-        timer = timers.earliest()) {
+  private int readyDueTimers(long nowNanos, int most) {
+    for (int taken = 0; taken < most; taken++) {
+      TimerEvent timer = timers.earliest();
+      if (timer == null || timer.deadlineNanos - nowNanos > 0) {
+        return taken;
+      }
       timers.remove(timer);
       ready.add(timer);
     }
+    return most;
   }
 
   /** An alarm that is too early costs an empty turn, which is cheaper than moving it each time. */
@@ -302,8 +309,8 @@ final class MachineLoop {
     alarm = executor.schedule(this::ring, alarmNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
+  /** A turn follows every task. */
   private void ring() {
     alarm = null;
-    askForTurn();
   }
 }

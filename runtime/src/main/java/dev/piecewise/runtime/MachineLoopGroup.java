@@ -1,5 +1,12 @@
 package dev.piecewise.runtime;
 
+import dev.piecewise.runtime.net.FrameBatcher;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.Executor;
 import dev.piecewise.runtime.net.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,9 +19,22 @@ final class MachineLoopGroup {
   private final EventLoopGroup eventLoops;
   private final List<MachineLoop> all = new ArrayList<>();
 
-  MachineLoopGroup(NodeSettings settings, NodeServices nodeServices) {
-    eventLoops = Transport.newGroup(settings.eventLoops, "loop");
-    eventLoops.forEach(loop -> all.add(new MachineLoop((EventLoop) loop, nodeServices)));
+  MachineLoopGroup(NodeSettings settings, NodeServices nodeServices, InboundDispatcher dispatcher) {
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            settings.eventLoops, new DefaultThreadFactory("loop"), Transport.handlers()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor threads, IoHandlerFactory transport, Object... unused) {
+            return new TurnEventLoop(this, threads, transport);
+          }
+        };
+    for (EventExecutor each : eventLoops) {
+      var loop = (TurnEventLoop) each;
+      FrameBatcher outbox = nodeServices.network().attach(loop, dispatcher.newListener());
+      all.add(new MachineLoop(loop, new RoundTimer(settings.eventLoops), outbox, nodeServices));
+      loop.start(all.getLast());
+    }
   }
 
   EventLoopGroup eventLoops() {
@@ -29,9 +49,9 @@ final class MachineLoopGroup {
     return all.get(Math.floorMod(turn, all.size()));
   }
 
-  boolean anyIsCongested() {
+  boolean anyIsCongested(Inbox.Kind kind) {
     for (MachineLoop machineLoop : all) {
-      if (machineLoop.isCongested()) {
+      if (machineLoop.isCongested(kind)) {
         return true;
       }
     }

@@ -54,17 +54,17 @@ public final class Node implements AutoCloseable {
     nodeHealth = new NodeHealth(settings.onFailure);
     machineRegistry = new MachineRegistry(bindings);
     folder = new DataFolder(settings, bindings, codec, nodeHealth);
-    inboundDispatcher = new InboundDispatcher(machineRegistry, settings.local, nodeHealth);
-    network = new Network(settings.network(), codec, inboundDispatcher);
+    inboundDispatcher = new InboundDispatcher(machineRegistry, settings, folder, nodeHealth);
+    network = new Network(settings.network(), codec, inboundDispatcher.newListener());
     network.describeAs(settings.details);
     network.admitBy(settings.admission);
     recorder = settings.recording.map(recordingScope -> record(recordingScope, codec));
     recorder.ifPresent(network::carry);
-    settings.peers.forEach(network::meet);
     var nodeServices =
         new NodeServices(
             id, machineRegistry, folder, network, nodeHealth, settings.observer, recorder);
-    machineLoopGroup = new MachineLoopGroup(settings, nodeServices);
+    machineLoopGroup = new MachineLoopGroup(settings, nodeServices, inboundDispatcher);
+    settings.peers.forEach(network::meet);
     machineRegistry.runOn(machineLoopGroup, nodeServices);
   }
 
@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
     }
     machineRegistry.create(roots).forEach(Node::launch);
     folder.startMonitoring();
-    inboundDispatcher.open(machineLoopGroup.all(), this::isCongested);
+    inboundDispatcher.open(machineLoopGroup);
   }
 
   public int id() {
@@ -196,7 +196,7 @@ public final class Node implements AutoCloseable {
       then.run();
     } else {
       machineInstance.machineLoop.post(
-          List.of(new LoopTask.Chore(machineInstance::stopFromOutside), new LoopTask.Chore(then)),
+          Inbox.Kind.LOCAL, List.of(new LoopTask.Chore(machineInstance::stopFromOutside), new LoopTask.Chore(then)),
           0);
     }
   }
@@ -259,7 +259,7 @@ public final class Node implements AutoCloseable {
    * whoever calls {@link #send} should hold back too.
    */
   public boolean isCongested() {
-    return machineLoopGroup.anyIsCongested() || folder.isCongested();
+    return !inboundDispatcher.hasRoomForAnyMessage();
   }
 
   /** Whether every checksum in the folder has been seen to hold since the start. */

@@ -33,6 +33,7 @@ public final class NodeSettings {
   int eventLoops = 1;
   boolean replicated;
   Set<Interface<?>> local = Set.of();
+  Set<Interface<?>> urgent = Set.of();
   Consumer<Throwable> onFailure = _ -> Runtime.getRuntime().halt(1);
 
   private ClusterSecret clusterSecret = ClusterSecret.draw();
@@ -178,6 +179,15 @@ public final class NodeSettings {
    */
   public NodeSettings local(Set<Interface<?>> faces) {
     local = Set.copyOf(faces);
+    return this;
+  }
+
+  /**
+   * Interfaces whose messages from peers go ahead of a backlog of others, and are still taken when
+   * those are dropped. Name the ones without which no backlog can drain, such as replication's.
+   */
+  public NodeSettings urgent(Set<Interface<?>> faces) {
+    urgent = Set.copyOf(faces);
     return this;
   }
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteLinkTest {
   private static final Ref<Object> HERE = ON_LOOP.at(0);
   private static final Ref<Object> THERE = ON_LOOP.at(1);
+  private static final Ref<Object> ON_SECOND_LOOP = ON_LOOP.at(1, "second");
 
   /** So long that only a closed socket can raise suspicion. */
   private static final Duration PATIENT = Duration.ofHours(1);
@@ -184,18 +185,21 @@ class RemoteLinkTest {
   @Test
   void aCongestedNodeDropsRemoteMessagesAndRecovers() throws InterruptedException {
     Node here = startPatient(HERE);
-    Node there = startPatient(THERE);
+    // The loop that reads the link is not the one that is stuck.
+    Node there = stage.start(stage.settings(1).patience(PATIENT), THERE, ON_SECOND_LOOP);
     var stuck = new Semaphore(0);
-    tell(there, THERE, _ -> stuck.acquireUninterruptibly());
+    tell(there, ON_SECOND_LOOP, _ -> stuck.acquireUninterruptibly());
     Bytes mebibyte = Bytes.wrap(new byte[1 << 20]);
     await(
         () -> {
-          here.send(THERE, mebibyte);
+          here.send(ON_SECOND_LOOP, mebibyte);
           return there.marks().containsKey("runtime: frames dropped while congested");
         });
     assertThat(there.isCongested()).isTrue();
     stuck.release();
-    ask(there, THERE, _ -> true);
+    await(() -> !there.isCongested());
+    here.send(ON_SECOND_LOOP, "again");
+    await(() -> stage.heard.stream().anyMatch(heard -> heard.input().equals("again")));
     assertThat(there.isCongested()).isFalse();
   }
 

@@ -1,5 +1,7 @@
 package dev.piecewise.runtime.net;
 
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
@@ -11,7 +13,7 @@ import java.util.SequencedSet;
 
 /**
  * Bounds what all connections together can make a node hold. It never turns a newcomer away, since
- * whoever came first could then keep the real peers out. Lives on the network thread.
+ * whoever came first could then keep the real peers out. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 final class ConnectionLimiter {
@@ -23,6 +25,7 @@ final class ConnectionLimiter {
 
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
   private final Map<Channel, Integer> unfinished = new HashMap<>();
+  private final Semaphore moves = new Semaphore(MOST_STRANGERS);
   private long unfinishedBytes;
 
   /** A node that cannot open a file has to stop, so strangers get an eighth of its descriptors. */
@@ -35,28 +38,47 @@ final class ConnectionLimiter {
   }
 
   void entered(Channel channel) {
-    strangers.add(channel);
+    Optional<Channel> oldest = addStranger(channel);
     channel.closeFuture().addListener(_ -> left(channel));
-    if (strangers.size() > MOST_STRANGERS) {
-      strangers.removeFirst().close();
-    }
+    oldest.ifPresent(Channel::close);
   }
 
-  void recognized(Channel channel) {
+  private synchronized Optional<Channel> addStranger(Channel channel) {
+    strangers.add(channel);
+    return strangers.size() > MOST_STRANGERS
+        ? Optional.of(strangers.removeFirst())
+        : Optional.empty();
+  }
+
+  synchronized void recognized(Channel channel) {
     strangers.remove(channel);
+  }
+
+  /** A connection that is on its way to another thread cannot be closed until that thread runs. */
+  boolean tryToBeginMove() {
+    return moves.tryAcquire();
+  }
+
+  void endMove() {
+    moves.release();
   }
 
   /** Notes how much of its next frame a connection has sent. */
   void holds(Channel channel, int bytes) {
+    noteUnfinished(channel, bytes).ifPresent(Channel::close);
+  }
+
+  /** Returns the connection that holds most, if all together hold too much. */
+  private synchronized Optional<Channel> noteUnfinished(Channel channel, int bytes) {
     Integer before = bytes == 0 ? unfinished.remove(channel) : unfinished.put(channel, bytes);
     unfinishedBytes += bytes - (before == null ? 0 : before);
-    if (bytes > 0 && unfinishedBytes > MOST_UNFINISHED_BYTES) {
-      Collections.max(unfinished.entrySet(), Map.Entry.comparingByValue()).getKey().close();
-    }
+    return bytes > 0 && unfinishedBytes > MOST_UNFINISHED_BYTES
+        ? Optional.of(Collections.max(unfinished.entrySet(), Map.Entry.comparingByValue()).getKey())
+        : Optional.empty();
   }
 
   private void left(Channel channel) {
-    strangers.remove(channel);
+    recognized(channel);
     holds(channel, 0);
   }
 }

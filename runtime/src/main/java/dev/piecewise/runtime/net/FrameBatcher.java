@@ -19,12 +19,14 @@ public final class FrameBatcher {
   record Parcel(Peer peer, ByteBuf frame) {}
 
   private final Network network;
+  private final LinkThread thread;
   private final Encoder encoder;
   private final IntObjectMap<Parcel> open = new IntObjectHashMap<>();
   private List<Parcel> parcels = new ArrayList<>();
   private long gatheredBytes;
 
-  FrameBatcher(Network network, Encoder encoder) {
+  FrameBatcher(Network network, LinkThread thread, Encoder encoder) {
+    this.thread = thread;
     this.network = network;
     this.encoder = encoder;
   }
@@ -58,7 +60,7 @@ public final class FrameBatcher {
     return network.peer(node).hasRoom();
   }
 
-  /** Hands everything to the network thread at once. */
+  /** Sends everything, usually with one write to each peer. */
   public void flush() {
     if (parcels.isEmpty()) {
       return;
@@ -66,7 +68,7 @@ public final class FrameBatcher {
     for (Parcel parcel : parcels) {
       Frames.sealMessages(parcel.frame(), network.clock());
     }
-    network.dispatch(take());
+    thread.dispatch(take());
   }
 
   /** Frees what was not flushed. A node that stops in mid-turn may start again in this process. */

@@ -9,8 +9,10 @@ import io.netty.handler.codec.CorruptedFrameException;
 
 /**
  * Who is speaking, to whom it thinks it speaks, and what it shows that node's {@link Admission}.
+ *
+ * @param thread the speaker's {@link LinkThread#number}
  */
-record Hello(String cluster, int from, int to, Bytes credentials) {
+record Hello(String cluster, int from, int thread, int to, Bytes credentials) {
   /** Of the frames and the codec's layout. What records may change, the codec says. */
   static final int FORMAT_VERSION = 7;
 
@@ -21,9 +23,13 @@ record Hello(String cluster, int from, int to, Bytes credentials) {
     this(cluster, from, to, Bytes.EMPTY);
   }
 
+  Hello(String cluster, int from, int to, Bytes credentials) {
+    this(cluster, from, 0, to, credentials);
+  }
+
   ByteBuf toFrame() {
     ByteBuf frame = Frames.begin(Frames.HELLO, MAX_BYTES);
-    frame.writeInt(FORMAT_VERSION).writeInt(from).writeInt(to);
+    frame.writeInt(FORMAT_VERSION).writeInt(from).writeInt(to).writeInt(thread);
     frame.writeShort(credentials.length()).writeBytes(credentials.unwrap());
     frame.writeCharSequence(cluster, UTF_8);
     return Frames.seal(frame);
@@ -40,7 +46,8 @@ record Hello(String cluster, int from, int to, Bytes credentials) {
     }
     int from = frame.readInt();
     int to = frame.readInt();
+    int thread = frame.readInt();
     byte[] credentials = ByteBufUtil.getBytes(frame.readSlice(frame.readUnsignedShort()));
-    return new Hello(frame.toString(UTF_8), from, to, Bytes.wrap(credentials));
+    return new Hello(frame.toString(UTF_8), from, thread, to, Bytes.wrap(credentials));
   }
 }

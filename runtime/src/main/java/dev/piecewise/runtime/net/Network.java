@@ -1,5 +1,8 @@
 package dev.piecewise.runtime.net;
 
+import dev.piecewise.machine.Bytes;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,19 +41,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's links to its peers. They have a thread of their own, so that one write carries what all
- * the other threads have for a peer, and a busy machine does not delay a heartbeat.
+ * A node's links to its peers. Each thread that runs machines has a connection of its own to the
+ * same thread of a peer, so a message changes threads only if its receiver runs on another.
  *
- * <p>A busy node works in <em>rounds</em>. This thread reads its sockets once in each, and then
- * wakes the threads that run machines. What they send is written as soon as each has finished, so a
- * message waits for one round on its way, and not for one at each thread.
+ * <p>The network thread accepts connections and hands each to its thread. It also exchanges the
+ * heartbeats, on connections of its own, so neither a busy machine nor a backlog delays one.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.
 public final class Network implements AutoCloseable {
   /** Nodes of different versions refuse each other. */
   public static final int PROTOCOL_VERSION = Hello.FORMAT_VERSION;
 
   static final String DROPPED_FOR_SLOW_PEER = "runtime: frames dropped for a slow peer";
+
+  public static final String DROPPED_WHILE_CONGESTED = "runtime: frames dropped while congested";
 
   private static final Logger log = LoggerFactory.getLogger(Network.class);
   private static final Duration TICK = Duration.ofMillis(25);
@@ -69,7 +72,7 @@ public final class Network implements AutoCloseable {
       Duration patience,
       Duration linkDelay) {}
 
-  /** The rest of the node. Called on the network thread, apart from {@link #count}. */
+  /** The rest of the node. One thread gives it messages, and any may call the other methods. */
   public interface Listener {
     /** Whether there is room for more messages. If not, they are dropped. */
     boolean hasRoom();
@@ -80,7 +83,7 @@ public final class Network implements AutoCloseable {
      */
     void receive(Ref<?> to, byte[] bytes, int offset, int length);
 
-    /** Called at the start of each round, once the sockets have been read. */
+    /** Called once a socket has been read. */
     void flush();
 
     /** Repeated at every tick while the node stays suspected and watched. */
@@ -96,27 +99,46 @@ public final class Network implements AutoCloseable {
   private final Settings settings;
   private final Codec codec;
   private final Listener listener;
-  private final SingleThreadEventLoop loop =
-      (SingleThreadEventLoop) Transport.newGroup(1, "network").next();
-  private final BatchingTimer rounds = new BatchingTimer();
-  private final Queue<List<Parcel>> outgoing = new ConcurrentLinkedQueue<>();
-  private final Runnable flushSoon = guarded(this::flushSoon);
+  private final List<LinkThread> threads = new ArrayList<>();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
-  private final Set<Peer> unflushed = new LinkedHashSet<>();
-  private final Set<PeerConnection> admitted = new LinkedHashSet<>();
+  private final AtomicInteger reviews = new AtomicInteger();
   private final ConnectionLimiter connectionLimiter = new ConnectionLimiter();
   private final NameResolver resolver = new NameResolver();
   private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
   private LamportClock clock = LamportClock.NONE;
   private String details = "";
   private Admission admission = Admission.EVERY_PEER;
-  private boolean flushScheduled;
   private volatile long nextComplaintNanos = System.nanoTime();
 
   public Network(Settings settings, Codec codec, Listener listener) {
     this.settings = settings;
     this.codec = codec;
     this.listener = listener;
+    threads.add(new LinkThread(this, 0, Transport.newGroup(1, "network").next(), listener));
+  }
+
+  /**
+   * Gives an event loop links of its own, and returns its outbox. Called before any peer is met.
+   *
+   * @param receiver is given what arrives on those links, on that loop
+   */
+  public FrameBatcher attach(EventLoop loop, Listener receiver) {
+    threads.add(new LinkThread(this, threads.size(), loop, receiver));
+    return new FrameBatcher(this, threads.getLast(), codec.newEncoder());
+  }
+
+  LinkThread networkThread() {
+    return threads.getFirst();
+  }
+
+  /** The thread that talks to a peer's thread. The two nodes may have different numbers of them. */
+  LinkThread counterpartOf(int number) {
+    int loops = threads.size() - 1;
+    return threads.get(number == 0 || loops == 0 ? 0 : 1 + Math.floorMod(number - 1, loops));
+  }
+
+  Settings settings() {
+    return settings;
   }
 
   /** Has every frame of messages carry a clock. Called before any other thread is about. */
@@ -139,20 +161,17 @@ public final class Network implements AutoCloseable {
 
   /** Shows each connected peer this node's present credentials, and judges that peer's again. */
   public void reviewPeers() {
-    try {
-      loop.execute(guarded(() -> List.copyOf(admitted).forEach(PeerConnection::review)));
-    } catch (RejectedExecutionException _) {
-      // The network has been closed, and has no peers.
-    }
+    reviews.incrementAndGet();
+    threads.forEach(thread -> thread.execute(thread::reviewConnections));
+  }
+
+  /** How many reviews have been asked for. */
+  int reviews() {
+    return reviews.get();
   }
 
   Admission.Verdict judge(Hello hello, boolean dialled) {
     return admission.judge(hello.from(), hello.credentials(), dialled);
-  }
-
-  void track(PeerConnection connection, Channel channel) {
-    admitted.add(connection);
-    channel.closeFuture().addListener(_ -> admitted.remove(connection));
   }
 
   ClusterIdQuery.Answer answer() {
@@ -167,7 +186,7 @@ public final class Network implements AutoCloseable {
   public void listen() throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loop)
+            .group(networkThread().loop())
             .channel(Transport.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -188,12 +207,15 @@ public final class Network implements AutoCloseable {
                   address.getHostString(), address.getPort(), Transport.explain(bound.cause())),
           bound.cause());
     }
-    loop.scheduleWithFixedDelay(guarded(this::tick), 0, TICK.toNanos(), NANOSECONDS);
+    threads.forEach(thread -> thread.repeat(TICK, () -> tick(thread)));
   }
 
-  private void tick() {
-    peers.values().forEach(Peer::tick);
-    forgetStrangers();
+  private void tick(LinkThread thread) {
+    peers.values().forEach(peer -> peer.linkOf(thread).tick());
+    if (thread.equals(networkThread())) {
+      peers.values().forEach(Peer::tick);
+      forgetStrangers();
+    }
   }
 
   void forgetStrangers() {
@@ -252,23 +274,23 @@ public final class Network implements AutoCloseable {
     return peers.values().stream().filter(Peer::isHeard).map(Peer::node).sorted().toList();
   }
 
+  /** An outbox for any one thread, which sends on the network thread's links. */
   public FrameBatcher newOutbox() {
-    return new FrameBatcher(this, codec.newEncoder());
+    return new FrameBatcher(this, networkThread(), codec.newEncoder());
   }
 
+  /** The attached loops must have ended. */
   @Override
   public void close() {
-    loop.parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    peers.values().forEach(Peer::dropWaiting);
-    outgoing.forEach(parcels -> parcels.forEach(parcel -> parcel.frame().release()));
-    outgoing.clear();
+    networkThread().loop().parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    peers.values().forEach(peer -> threads.forEach(thread -> peer.linkOf(thread).dropWaiting()));
   }
 
   NameResolver resolver() {
     return resolver;
   }
 
-  ConnectionLimiter crowd() {
+  ConnectionLimiter limiter() {
     return connectionLimiter;
   }
 
@@ -278,75 +300,24 @@ public final class Network implements AutoCloseable {
   }
 
   /** In one step, so that the peer is not forgotten between being found and being changed. */
-  private Peer change(int node, Consumer<Peer> change) {
+  Peer change(int node, Consumer<Peer> change) {
     int ticks = (int) Math.max(1, settings.patience().dividedBy(TICK));
     return peers.compute(
         node,
         (_, known) -> {
-          Peer peer = known != null ? known : new Peer(this, node, ticks);
+          Peer peer = known != null ? known : new Peer(this, node, threads, ticks);
           change.accept(peer);
           return peer;
         });
   }
 
-  /** Takes sealed frames from any thread. */
-  void dispatch(List<Parcel> parcels) {
-    var reserved = new ArrayList<Parcel>(parcels.size());
-    for (Parcel parcel : parcels) {
-      if (parcel.peer().reserve(parcel.frame().readableBytes())) {
-        reserved.add(parcel);
-      } else {
-        parcel.frame().release();
-        count(DROPPED_FOR_SLOW_PEER);
-      }
-    }
-    if (settings.linkDelay().isZero()) {
-      enqueue(reserved);
-    } else {
-      loop.schedule(guarded(() -> enqueue(reserved)), settings.linkDelay().toNanos(), NANOSECONDS);
-    }
-  }
-
-  private void enqueue(List<Parcel> parcels) {
-    outgoing.add(parcels);
-    loop.execute(flushSoon);
-    rounds.wake();
-  }
-
-  /** How long a round lasts at present, or 0 if the node is too quiet to need rounds. */
-  public long roundNanos() {
-    return rounds.roundNanos();
-  }
-
-  void arrived(int from, ByteBuf messages) {
-    if (!listener.hasRoom()) {
-      count("runtime: frames dropped while congested");
-      return;
-    }
-    flushSoon();
-    byte[] bytes = ByteBufUtil.getBytes(messages);
-    int base = messages.readerIndex();
-    while (messages.isReadable()) {
-      int length = messages.readInt();
-      int offset = messages.readerIndex() - base;
-      // Millions of tiny messages in one frame would overflow an inbox before it could push back.
-      if (offset > 2 * Frames.FULL_BYTES) {
-        throw new CorruptedFrameException("a frame goes on after it is full");
-      }
-      messages.skipBytes(length);
-      deliver(from, bytes, offset, length);
-      rounds.countMessage();
-    }
-  }
-
-  private void deliver(int from, byte[] bytes, int offset, int length) {
+  /** Null if the message has to be dropped. */
+  Ref<?> addressOf(byte[] bytes, int offset, int length) {
     try {
-      Ref<?> to = codec.addressOf(bytes, offset, length);
-      if (admits(from, to)) {
-        listener.receive(to, bytes, offset, length);
-      }
+      return codec.addressOf(bytes, offset, length);
     } catch (MalformedValue e) {
       drop(e.getMessage());
+      return null;
     }
   }
 
@@ -377,42 +348,6 @@ public final class Network implements AutoCloseable {
         && envelope.to().face().messages().isInstance(envelope.message());
   }
 
-  /** Flushes once the reads and tasks that are already waiting have been handled. */
-  private void flushSoon() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.executeAfterEventLoopIteration(guarded(this::flush));
-    }
-  }
-
-  private void flush() {
-    flushScheduled = false;
-    listener.flush();
-    rounds.awaitNextRound(this::write);
-  }
-
-  private void write() {
-    for (List<Parcel> parcels = outgoing.poll(); parcels != null; parcels = outgoing.poll()) {
-      for (Parcel parcel : parcels) {
-        parcel.peer().send(parcel.frame());
-        unflushed.add(parcel.peer());
-      }
-    }
-    unflushed.forEach(Peer::flush);
-    unflushed.clear();
-  }
-
-  Channel dial(Peer peer, InetSocketAddress address) {
-    return new Bootstrap()
-        .group(loop)
-        .channel(Transport.channel())
-        .option(ChannelOption.TCP_NODELAY, true)
-        .handler(new PeerConnection(this, peer))
-        .connect(address, new InetSocketAddress(settings.address().getAddress(), 0))
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-        .channel();
-  }
-
   /** The peer is null for a connection that was accepted. */
   Handshake handshakeWith(Peer dialled, Channel channel) {
     return dialled == null
@@ -420,8 +355,9 @@ public final class Network implements AutoCloseable {
         : Handshake.dialling(settings.secret(), dialled.node(), Endpoints.ofDialled(channel));
   }
 
-  Hello helloTo(int peer) {
-    return new Hello(settings.cluster(), settings.node(), peer, admission.credentialsFor(peer));
+  Hello helloTo(int peer, LinkThread from) {
+    Bytes credentials = admission.credentialsFor(peer);
+    return new Hello(settings.cluster(), settings.node(), from.number(), peer, credentials);
   }
 
   void vet(Hello hello) {
@@ -456,18 +392,5 @@ public final class Network implements AutoCloseable {
 
   void fail(Throwable cause) {
     listener.fail(cause);
-  }
-
-  /** Netty would log a task's exception and carry on, with this node half alive. */
-  private Runnable guarded(Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        if (!loop.isShuttingDown()) {
-          fail(e);
-        }
-      }
-    };
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.net;
 
+import java.util.concurrent.Future;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,12 +15,16 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection: its handshake, and the frames that arrive on it. Lives on the network thread. */
+/**
+ * One connection: its handshake, and the frames that arrive on it. It lives on the thread that has
+ * dialled it. One that was accepted begins on the network thread, and moves once its hello says
+ * which of the peer's threads it comes from.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class PeerConnection extends ByteToMessageDecoder {
   private static final Logger log = LoggerFactory.getLogger(PeerConnection.class);
 
-  /** Longer than the pause between an idle peer's pings, so only a dead connection reaches it. */
+  /** A connection that is silent for so long is dead, or idle and no longer sent on. */
   static final int SWEEP_SECONDS = 15;
 
   /** A frame that grows by less than this between sweeps is only there to hold the connection. */
@@ -27,16 +32,25 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private final Network network;
   private final boolean dialled;
+  private LinkThread thread;
   private Handshake handshake;
   private Peer peer;
   private Channel channel;
-  private boolean greeted;
+  private Future<?> sweeps;
+  private boolean moving;
+
+  /** Null until the peer has been greeted, and the connection is on its thread. */
+  private PeerLink link;
+
+  /** The network's count of reviews when the peer was last judged. */
+  private int reviews;
 
   /** The last hellos that were taken and sent. */
   private Hello theirs;
 
   private Hello ours;
   private boolean tookFrame;
+  private boolean awaitsRestOfFrame;
   private int heldAtSweep;
 
   /** An empty write, which is done once all that was waiting before it has been taken. */
@@ -44,7 +58,12 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** The peer is null for a connection that was accepted, until it says who it is. */
   PeerConnection(Network network, Peer peer) {
+    this(network, network.networkThread(), peer);
+  }
+
+  PeerConnection(Network network, LinkThread thread, Peer peer) {
     this.network = network;
+    this.thread = thread;
     this.peer = peer;
     this.dialled = peer != null;
   }
@@ -53,16 +72,20 @@ final class PeerConnection extends ByteToMessageDecoder {
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
     handshake = network.handshakeWith(peer, channel);
-    network.crowd().entered(channel);
+    network.limiter().entered(channel);
     if (dialled) {
       channel.writeAndFlush(handshake.challenge());
     }
-    var sweep =
-        context
-            .executor()
+    startSweeps();
+    channel.closeFuture().addListener(_ -> sweeps.cancel(false));
+  }
+
+  private void startSweeps() {
+    sweeps =
+        channel
+            .eventLoop()
             .scheduleWithFixedDelay(
                 this::closeIfUseless, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
-    channel.closeFuture().addListener(_ -> sweep.cancel(false));
   }
 
   /** Hangs up on whoever is silent, drips, or does not read. */
@@ -80,16 +103,27 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (moving) {
+      return;
+    }
+    boolean greeted = link != null;
+    if (greeted) {
+      // A loop that was held up reads its sockets before it runs the task that asks for this.
+      reviewIfDue();
+    }
     if (!channel.isActive()) {
       in.skipBytes(in.readableBytes());
       return;
     }
     if (greeted) {
       // Part of a frame counts, so that one large message on a slow link raises no suspicion.
-      peer.heardOn(channel);
+      link.heardOn(channel);
     }
     ByteBuf frame = Frames.take(in, greeted ? Frames.MAX_BYTES : Hello.MAX_BYTES);
-    network.crowd().holds(channel, frame == null ? in.readableBytes() : 0);
+    if (frame == null || awaitsRestOfFrame) {
+      awaitsRestOfFrame = frame == null;
+      network.limiter().holds(channel, awaitsRestOfFrame ? in.readableBytes() : 0);
+    }
     if (frame == null) {
       return;
     }
@@ -114,11 +148,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     switch (frame.readByte()) {
       case Frames.MESSAGES -> {
         network.clock().heard(peer.node(), LamportClock.NO_LIFE, 0);
-        network.arrived(peer.node(), frame);
+        thread.arrived(peer.node(), frame);
       }
       case Frames.STAMPED_MESSAGES -> {
         network.clock().heard(peer.node(), frame.readLong(), frame.readLong());
-        network.arrived(peer.node(), frame);
+        thread.arrived(peer.node(), frame);
       }
       case Frames.PING -> {
         if (channel.isWritable()) {
@@ -131,22 +165,71 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    thread.finishedReading();
+    super.channelReadComplete(context);
+  }
+
   private void greet(Hello hello) {
+    reviews = network.reviews();
     admit(hello);
     if (!dialled) {
-      peer = network.peer(hello.from());
+      peer = network.change(hello.from(), known -> known.rememberWhileOpen(channel));
       if (peer.isImpersonatedOn(channel)) {
         throw new CorruptedFrameException("node " + peer.node() + " is alive at another address");
       }
     }
     // A dialler's credentials may have changed since it sent them.
     introduce(peer.node());
-    greeted = true;
-    network.track(this, channel);
-    if (peer.hasAddress()) {
-      network.crowd().recognized(channel);
+    LinkThread home = dialled ? thread : network.counterpartOf(hello.thread());
+    if (home.equals(thread)) {
+      establish();
+    } else {
+      moveTo(home);
     }
-    peer.connected(channel);
+  }
+
+  private void moveTo(LinkThread home) {
+    if (!network.limiter().tryToBeginMove()) {
+      throw new CorruptedFrameException("too many connections wait for a thread that is held up");
+    }
+    moving = true;
+    sweeps.cancel(false);
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              if (channel.isOpen()) {
+                home.loop().register(channel).addListener(_ -> arriveOn(home));
+              } else {
+                network.limiter().endMove();
+              }
+            });
+  }
+
+  private void arriveOn(LinkThread home) {
+    network.limiter().endMove();
+    if (channel.isRegistered() && channel.isActive()) {
+      thread = home;
+      moving = false;
+      startSweeps();
+      establish();
+      // Frames may have come right behind the hello.
+      channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    }
+  }
+
+  private void establish() {
+    thread.track(this, channel);
+    reviewIfDue();
+    if (channel.isActive()) {
+      if (peer.address() != null) {
+        network.limiter().recognized(channel);
+      }
+      link = peer.linkOf(thread);
+      link.connected(channel);
+    }
   }
 
   /** Throws unless messages may pass. */
@@ -167,14 +250,18 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** Sends a hello, unless the peer has the same one already. */
   private void introduce(int node) {
-    Hello hello = network.helloTo(node);
-    if (!hello.equals(ours)) {
+    Hello hello = network.helloTo(node, thread);
+    if (ours == null || !hello.credentials().equals(ours.credentials())) {
       ours = hello;
       channel.writeAndFlush(hello.toFrame());
     }
   }
 
-  void review() {
+  void reviewIfDue() {
+    if (reviews == network.reviews()) {
+      return;
+    }
+    reviews = network.reviews();
     try {
       admit(theirs);
       introduce(peer.node());

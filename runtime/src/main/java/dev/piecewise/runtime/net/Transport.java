@@ -1,5 +1,6 @@
 package dev.piecewise.runtime.net;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -23,10 +24,11 @@ public final class Transport {
   private Transport() {}
 
   public static EventLoopGroup newGroup(int threads, String name) {
-    return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), handlers());
+  }
+
+  public static IoHandlerFactory handlers() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

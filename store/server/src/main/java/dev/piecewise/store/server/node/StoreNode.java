@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
@@ -405,6 +406,7 @@ public final class StoreNode implements AutoCloseable {
                 Witness.CLIENT,
                 Witness.WRITER,
                 Store.COORDINATOR))
+        .urgent(Set.of(Raft.PEER, DirectoryProtocol.HOST, DirectoryProtocol.DIRECTORY))
         .replicated(config.holders().size() > 1)
         .observer(monitor)
         .eventLoops(nodeWiring.eventLoops())
