@@ -74,7 +74,8 @@ class ClusterSnapshotTest {
               null,
               leading,
               null,
-              Map.of());
+              Map.of(),
+              null);
       Object chart = comesBackEmpty ? TopologyReport.founding(config) : "no chart";
       Thread.startVirtualThread(() -> answer(node, report, chart));
 
@@ -266,7 +267,8 @@ class ClusterSnapshotTest {
         null,
         List.of(replicas),
         null,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private static NodeReport.Replica replica(int shard, boolean serving, State state) {

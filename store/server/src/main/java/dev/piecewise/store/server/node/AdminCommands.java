@@ -191,7 +191,14 @@ final class AdminCommands implements AutoCloseable {
         ResourceUsage.now(),
         List.copyOf(replicas.values()),
         directory,
-        marks);
+        marks,
+        FaultReport.of(
+            node,
+            config.node(node.id()).zone(),
+            replicas.values().stream()
+                .filter(it -> it.inDoubt() > 0)
+                .map(NodeReport.Replica::shard)
+                .toList()));
   }
 
   /** Asks a replica's three machines. Empty if it is just being created or retired. */
