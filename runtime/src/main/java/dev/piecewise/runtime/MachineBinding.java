@@ -50,7 +50,8 @@ public record MachineBinding(
   }
 
   /**
-   * Joins a family. Its names are dealt to the threads in turn. A machine with a generated name
+   * Joins a family. The name alone then decides the thread, so machines of the same name on two
+   * nodes talk without changing threads. Otherwise names are dealt to the threads in turn. A machine with a generated name
    * stays on its creator's thread instead.
    */
   public MachineBinding placedWith(String otherFamily) {
@@ -63,6 +64,10 @@ public record MachineBinding(
 
   public MachineBinding countingMail(MemoryPool pool, ToLongFunction<Object> bytes) {
     return new MachineBinding(factory, faces, storage, family, pools, new Mail(pool, bytes));
+  }
+
+  boolean hasJoinedFamily() {
+    return !family.equals(main().name());
   }
 
   Interface<?> main() {

@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
-/** One life of one machine, and its {@link Context}. Used only on its lane's thread. */
+/** One life of one machine, and its {@link Context}. Used only on its loop's thread. */
 final class MachineInstance implements Context {
   private static final SecureRandom incarnations = new SecureRandom();
 

@@ -49,6 +49,12 @@ final class MachineLoopGroup {
     return all.get(Math.floorMod(turn, all.size()));
   }
 
+  /** Fibonacci hashing, which spreads numbers evenly even if a node has every twelfth of them. */
+  MachineLoop byName(String name) {
+    int number = name.matches("[0-9]{1,9}") ? Integer.parseInt(name) : name.hashCode();
+    return all.get((int) ((Integer.toUnsignedLong(number * 0x9e3779b9) * all.size()) >>> 32));
+  }
+
   boolean anyIsCongested(Inbox.Kind kind) {
     for (MachineLoop machineLoop : all) {
       if (machineLoop.isCongested(kind)) {

@@ -37,9 +37,9 @@ final class MachineRegistry {
             machineBinding.faces().forEach(face -> bindings.putIfAbsent(face, machineBinding)));
   }
 
-  /** Comes after construction, since the lanes need the directory too. */
-  synchronized void runOn(MachineLoopGroup nodeLanes, NodeServices nodeServices) {
-    machineLoopGroup = nodeLanes;
+  /** Comes after construction, since the loops need the directory too. */
+  synchronized void runOn(MachineLoopGroup nodeLoops, NodeServices nodeServices) {
+    machineLoopGroup = nodeLoops;
     services = nodeServices;
   }
 
@@ -71,7 +71,7 @@ final class MachineRegistry {
     return created;
   }
 
-  /** Adds a machine with a generated name, on a neighbour's lane. */
+  /** Adds a machine with a generated name, on a neighbour's loop. */
   synchronized MachineInstance createFresh(MachineBinding machineBinding, MachineLoop neighbour) {
     return add(
         machineBinding,
@@ -95,8 +95,11 @@ final class MachineRegistry {
     return machineInstance;
   }
 
-  /** A name keeps its lane for good, so a disk never has two threads. */
+  /** A name keeps its loop for good, so a disk never has two threads. */
   private MachineLoop place(MachineBinding machineBinding, String name) {
+    if (machineBinding.hasJoinedFamily()) {
+      return machineLoopGroup.byName(name);
+    }
     Map<String, MachineLoop> placed =
         placements.computeIfAbsent(machineBinding.family(), _ -> new HashMap<>());
     MachineLoop next = machineLoopGroup.inTurn(placed.size());

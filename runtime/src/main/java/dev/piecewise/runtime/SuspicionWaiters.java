@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The reminders of one lane that wait for a node to be suspected. */
+/** The reminders of one loop that wait for a node to be suspected. */
 final class SuspicionWaiters {
   private final int ownNode;
   private final Network network;

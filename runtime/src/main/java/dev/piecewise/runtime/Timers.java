@@ -3,7 +3,7 @@ package dev.piecewise.runtime;
 import java.util.Arrays;
 
 /**
- * One lane's timers, in a binary heap. Most are cancelled or replaced long before they are due, so
+ * One loop's timers, in a binary heap. Most are cancelled or replaced long before they are due, so
  * each knows its place and leaves at once.
  */
 final class Timers {

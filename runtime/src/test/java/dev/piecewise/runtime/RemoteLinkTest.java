@@ -130,6 +130,17 @@ class RemoteLinkTest {
   }
 
   @Test
+  void anyLoopCanAnswerAPeerThatCannotBeDialled() throws InterruptedException {
+    Node here = stage.start(stage.settings(0).patience(PATIENT).eventLoops(1), HERE);
+    Node there = stage.start(stage.settings(1).patience(PATIENT), THERE, ON_SECOND_LOOP);
+    there.meet(0, null);
+    here.send(ON_SECOND_LOOP, "question");
+    stage.expect("question");
+    tell(there, ON_SECOND_LOOP, context -> context.send(HERE, "answer"));
+    stage.expect("answer");
+  }
+
+  @Test
   void anIdlePeerAnswersPingsAndIsNotSuspected() throws InterruptedException {
     Node here = stage.start(stage.settings(0).patience(Duration.ofSeconds(2)), HERE);
     startPatient(THERE);

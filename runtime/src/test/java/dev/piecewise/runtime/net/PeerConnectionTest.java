@@ -87,6 +87,17 @@ class PeerConnectionTest implements Network.Listener {
     }
   }
 
+  @Test
+  void anIdleLinkCarriesNothingAndIsClosedWithoutSuspicion() throws Exception {
+    try (var socket = ByHand.proved(new Socket(address.getAddress(), address.getPort()))) {
+      socket.getOutputStream().write(HELLO);
+      socket.getInputStream().skipNBytes(HELLO.length);
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+    network.close();
+    assertThat(suspected).isEmpty();
+  }
+
   /** The peer's pings are answered on the older connection, so it has no reason to dial again. */
   @Test
   void aPeerThatCannotBeDialledIsReachedOnItsOlderConnectionOnceTheNewerCloses() throws Exception {
