@@ -876,3 +876,9 @@ and that is the promise which the patch's header names.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `DefaultSettingsTest.norDoesAPipelineOfIoredis` | After `SIGSTOP`, its script waits until every thread of the node has stopped | The assertions and times are the same. On three crowded cores the old script failed in 4 runs of 25: the node took the `SET` before it stopped, and rightly answered `OK` or `-INDOUBT`. The key was right each time. The new one failed in none of 22 |
+
+# Loops that own their links
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `RemoteLinkTest.aCongestedNodeDropsRemoteMessagesAndRecovers` | The machine that is stuck runs on the second loop. The test waits for the congestion to end, and then demands that a message arrives | A stuck loop no longer reads its own link, so the sender's limit acts there, which two other tests cover. The receiver's limit needs another loop to read. A local message now overtakes a backlog from peers, so it no longer shows that the backlog is gone |

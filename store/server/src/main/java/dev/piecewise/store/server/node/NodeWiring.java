@@ -225,10 +225,10 @@ public final class NodeWiring {
   }
 
   /**
-   * Half of the processors, rounded up. The rest are for the network, the disks and the collector.
+   * Half of the processors, rounded down. The rest are for the network, the disks and the collector.
    */
   int eventLoops() {
     int asked = config.tuning().threads();
-    return asked > 0 ? asked : Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    return asked > 0 ? asked : Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
   }
 }
