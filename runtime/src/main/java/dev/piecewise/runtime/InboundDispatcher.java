@@ -5,7 +5,6 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.net.Network;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /**
  * Passes what the network hears to the loops. Until it is opened, the node is deaf. A backlog of

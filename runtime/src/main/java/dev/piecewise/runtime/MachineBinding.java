@@ -51,8 +51,8 @@ public record MachineBinding(
 
   /**
    * Joins a family. The name alone then decides the thread, so machines of the same name on two
-   * nodes talk without changing threads. Otherwise names are dealt to the threads in turn. A machine with a generated name
-   * stays on its creator's thread instead.
+   * nodes talk without changing threads. Otherwise names are dealt to the threads in turn. A
+   * machine with a generated name stays on its creator's thread instead.
    */
   public MachineBinding placedWith(String otherFamily) {
     return new MachineBinding(factory, faces, storage, otherFamily, pools, mail);

@@ -3,17 +3,12 @@ package dev.piecewise.runtime;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Envelope;
 import dev.piecewise.runtime.net.FrameBatcher;
-import dev.piecewise.runtime.net.Network;
-import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * One thread, with its machines and its sockets to clients and peers. It polls the sockets and then

@@ -1,17 +1,16 @@
 package dev.piecewise.runtime;
 
 import dev.piecewise.runtime.net.FrameBatcher;
+import dev.piecewise.runtime.net.Transport;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.Executor;
-import dev.piecewise.runtime.net.Transport;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** The threads that run a node's machines. */

@@ -196,7 +196,8 @@ public final class Node implements AutoCloseable {
       then.run();
     } else {
       machineInstance.machineLoop.post(
-          Inbox.Kind.LOCAL, List.of(new LoopTask.Chore(machineInstance::stopFromOutside), new LoopTask.Chore(then)),
+          Inbox.Kind.LOCAL,
+          List.of(new LoopTask.Chore(machineInstance::stopFromOutside), new LoopTask.Chore(then)),
           0);
     }
   }

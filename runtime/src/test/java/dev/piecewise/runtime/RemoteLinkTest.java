@@ -2,7 +2,6 @@ package dev.piecewise.runtime;
 
 import static dev.piecewise.runtime.Puppet.ALIAS;
 import static dev.piecewise.runtime.Puppet.ON_LOOP;
-import static dev.piecewise.runtime.Stage.ask;
 import static dev.piecewise.runtime.Stage.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 

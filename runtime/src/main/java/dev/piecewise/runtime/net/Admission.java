@@ -4,8 +4,8 @@ import dev.piecewise.machine.Bytes;
 
 /**
  * The application's say in which peers of its own cluster a node talks to. Each hello carries
- * credentials, and no message passes until each side has admitted the other's. Any thread may
- * call it.
+ * credentials, and no message passes until each side has admitted the other's. Any thread may call
+ * it.
  */
 public interface Admission {
   int MOST_BYTES = 512;

@@ -1,7 +1,5 @@
 package dev.piecewise.runtime.net;
 
-import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
@@ -9,7 +7,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 
 /**
  * Bounds what all connections together can make a node hold. It never turns a newcomer away, since

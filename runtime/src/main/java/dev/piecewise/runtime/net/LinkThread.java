@@ -1,6 +1,5 @@
 package dev.piecewise.runtime.net;
 
-import java.util.concurrent.RejectedExecutionException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.piecewise.machine.Ref;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 
 /** One thread's part of the {@link Network}: it reads and writes its own link to each peer. */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are guarded instead.

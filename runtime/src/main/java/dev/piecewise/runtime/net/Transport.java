@@ -1,7 +1,7 @@
 package dev.piecewise.runtime.net;
 
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;

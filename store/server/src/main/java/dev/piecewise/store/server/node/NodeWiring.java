@@ -225,7 +225,8 @@ public final class NodeWiring {
   }
 
   /**
-   * Half of the processors, rounded down. The rest are for the network, the disks and the collector.
+   * Half of the processors, rounded down. The rest are for the network, the disks and the
+   * collector.
    */
   int eventLoops() {
     int asked = config.tuning().threads();

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.replication.Raft;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
@@ -21,6 +20,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.frontend.RespServer;
 import dev.piecewise.store.server.frontend.RespServerSettings;
