@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.backup;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.backup.Backup;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,49 +16,70 @@ import java.util.function.BiConsumer;
  * reflect. Besides one page, it holds only the rows of one cursor.
  */
 public final class PageMerger {
-  private final Iterator<RowChange> changes;
+  private final Iterator<Backup.Page> pages;
   private final BiConsumer<Bytes, Backup.Content> output;
 
-  /** Null after the last. */
-  private RowChange next;
+  /** The rows of the latest change's cursor. */
+  private final SortedMap<Bytes, Backup.Row> current = new TreeMap<>();
 
-  /** Takes the changes from the first page's cursor on: by cursor, and then as they were made. */
-  public PageMerger(Iterator<RowChange> changes, BiConsumer<Bytes, Backup.Content> output) {
-    this.changes = changes;
+  /** The page's rows beyond those. */
+  private final Deque<Backup.Row> rest = new ArrayDeque<>();
+
+  private Backup.Page page;
+  private long cursor = -1;
+
+  /** Takes at least one page. */
+  public PageMerger(Iterator<Backup.Page> pages, BiConsumer<Bytes, Backup.Content> output) {
+    this.pages = pages;
     this.output = output;
-    step();
+    turnPage();
   }
 
-  public void merge(Backup.Page page) {
-    Deque<Backup.Row> rows = new ArrayDeque<>(page.rows());
-    SortedMap<Bytes, Backup.Row> group = new TreeMap<>();
-    for (long cursor = nextCursor(rows); cursor < page.next(); cursor = nextCursor(rows)) {
-      while (!rows.isEmpty() && rows.getFirst().cursor() == cursor) {
-        Backup.Row row = rows.removeFirst();
-        group.put(row.name(), row);
-      }
-      for (; next != null && next.cursor() == cursor; step()) {
-        Bytes name = next.name();
-        Backup.Row row =
-            group.getOrDefault(
-                name, new Backup.Row(cursor, name, page.sequence(), Optional.empty()));
-        if (next.sequence() > row.sequence()) {
-          group.put(
-              name, new Backup.Row(cursor, name, row.sequence(), next.applyTo(row.content())));
-        }
-      }
-      group.forEach((name, row) -> row.content().ifPresent(it -> output.accept(name, it)));
-      group.clear();
+  /** Takes the changes within the pages by cursor, and those of a cursor as they were made. */
+  public void apply(RowChange change) {
+    if (change.cursor() != cursor) {
+      moveTo(change.cursor());
+    }
+    Bytes name = change.name();
+    Backup.Row row =
+        current.getOrDefault(name, new Backup.Row(cursor, name, page.sequence(), Optional.empty()));
+    if (change.sequence() > row.sequence()) {
+      current.put(name, new Backup.Row(cursor, name, row.sequence(), change.applyTo(row.content())));
     }
   }
 
-  private long nextCursor(Deque<Backup.Row> rows) {
-    return Math.min(
-        rows.isEmpty() ? Long.MAX_VALUE : rows.getFirst().cursor(),
-        next == null ? Long.MAX_VALUE : next.cursor());
+  /** Puts out the remaining rows, and returns the cursor at which the last page ends. */
+  public long finish() {
+    moveTo(Long.MAX_VALUE);
+    return page.next();
   }
 
-  private void step() {
-    next = changes.hasNext() ? changes.next() : null;
+  private void moveTo(long next) {
+    Require.that(next > cursor, "changes come in the order of their cursors");
+    cursor = next;
+    current.values().forEach(this::putOut);
+    current.clear();
+    while (cursor >= page.next() && pages.hasNext()) {
+      turnPage();
+    }
+    while (!rest.isEmpty() && rest.getFirst().cursor() <= cursor) {
+      Backup.Row row = rest.removeFirst();
+      if (row.cursor() == cursor) {
+        current.put(row.name(), row);
+      } else {
+        putOut(row);
+      }
+    }
+  }
+
+  private void turnPage() {
+    rest.forEach(this::putOut);
+    rest.clear();
+    page = pages.next();
+    rest.addAll(page.rows());
+  }
+
+  private void putOut(Backup.Row row) {
+    row.content().ifPresent(content -> output.accept(row.name(), content));
   }
 }

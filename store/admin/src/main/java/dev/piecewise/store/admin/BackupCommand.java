@@ -1,0 +1,163 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.server.backup.BackupFolder;
+import dev.piecewise.store.server.backup.BackupManifest;
+import dev.piecewise.store.server.backup.BackupProtocol;
+import dev.piecewise.store.server.backup.BackupSpool;
+import dev.piecewise.store.server.backup.BackupWriter;
+import dev.piecewise.store.server.backup.SubscriptionLost;
+import dev.piecewise.store.server.node.BackupRelay;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.TopologyReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "backup",
+    sortOptions = false,
+    description = {
+      "Copies a serving cluster, as it was at one point of a serial order.",
+      "The copy has every key, the outcomes of ids, and all that was acknowledged before it began."
+          + " It needs the cluster's secret."
+    })
+public final class BackupCommand implements Callable<Integer> {
+  private static final int MOST_TRIES = 3;
+
+  private record Summary(
+      String folder, long keys, long ids, long bytes, String began, String ended, String cursor) {}
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--to",
+      paramLabel = "FOLDER",
+      required = true,
+      description = "A new or empty folder on this machine.")
+  private Path to;
+
+  @Mixin private TargetOptions target;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "50000",
+      description =
+          "The most keys a second to read from each node. A key counts once for each "
+              + BackupConnections.ROW_BYTES
+              + " bytes. Default: ${DEFAULT-VALUE}.")
+  private int rate;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "2m",
+      description = "How long to wait for a shard that does not serve. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Option(names = "--json", description = "Prints one JSON document.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    if (rate < 1) {
+      throw new Exit(Exit.BAD_INPUT, "--rate must be at least 1.");
+    }
+    ClusterConfig config = target.config();
+    ClusterSecret secret = target.secret();
+    ClusterSnapshot cluster = ClusterSnapshot.of(config);
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node answers, and a backup needs a serving cluster.");
+    }
+    try (var _ = new InterruptOnShutdown();
+        var writer = occupy();
+        var router = new BackupRouter(cluster, secret, rate)) {
+      print(copy(cluster.atlas().config(), router, writer));
+      return Exit.HELD;
+    } catch (IOException | UncheckedIOException failure) {
+      throw new Exit(Exit.FAILED, "no backup was made: " + DurableFiles.explain(failure) + ".");
+    } catch (InterruptedException _) {
+      throw new Exit(Exit.FAILED, "no backup was made: it was interrupted.");
+    }
+  }
+
+  private BackupWriter occupy() {
+    try {
+      return BackupWriter.occupy(to.toAbsolutePath().normalize());
+    } catch (IOException failure) {
+      throw new Exit(Exit.BAD_INPUT, DurableFiles.explain(failure) + ".");
+    }
+  }
+
+  private BackupFolder copy(ClusterConfig config, BackupRouter router, BackupWriter writer)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return tryToCopy(config, router, writer);
+      } catch (SubscriptionLost lost) {
+        if (tries == MOST_TRIES) {
+          throw new Exit(Exit.FAILED, "no backup was made: " + lost.getMessage() + ".");
+        }
+        spec.commandLine().getErr().println("Beginning again: " + lost.getMessage() + ".");
+      }
+    }
+  }
+
+  private BackupFolder tryToCopy(ClusterConfig config, BackupRouter router, BackupWriter writer)
+      throws IOException, InterruptedException {
+    Instant began = Instant.now();
+    PrintWriter progress = spec.commandLine().getErr();
+    List<Integer> firstSlots =
+        router.topology().shards().stream().map(TopologyReport.Shard::first).toList();
+    BackupSpool spool = writer.newSpool(firstSlots, BackupRelay.codec());
+    BackupProtocol done = new BackupRun(router, firstSlots, rate, timeout, progress).copyTo(spool);
+    Instant ended = Instant.now();
+    progress.println("The cluster has been read. Writing the files.");
+    return writer.finish(
+        new BackupManifest(
+            config.identity(),
+            began.toString(),
+            ended.toString(),
+            done.firstSlots().size(),
+            (int) config.retention().toSeconds(),
+            done.cursor().entrySet().stream()
+                .map(it -> it.getKey() + ":" + it.getValue())
+                .collect(Collectors.joining(",")),
+            spool.merge()));
+  }
+
+  private void print(BackupFolder backup) {
+    BackupManifest manifest = backup.manifest();
+    var summary =
+        new Summary(
+            backup.path().toString(),
+            manifest.rowsOf(Backup.Section.KEYS),
+            manifest.rowsOf(Backup.Section.IDS),
+            manifest.files().stream().mapToLong(BackupManifest.DataFile::bytes).sum(),
+            manifest.began(),
+            manifest.ended(),
+            manifest.cursor());
+    spec.commandLine()
+        .getOut()
+        .println(
+            json
+                ? Json.write(summary)
+                : "Backed up %,d keys and %,d ids to %s."
+                    .formatted(summary.keys(), summary.ids(), summary.folder()));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.shard.ScanCursors;
+import dev.piecewise.store.server.backup.BackupProtocol;
+import dev.piecewise.store.server.backup.BackupProtocol.Call;
+import dev.piecewise.store.server.backup.BackupSink;
+import java.io.PrintWriter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Drives one {@link BackupProtocol} to its end, with a virtual thread for each call. */
+final class BackupRun {
+  /** How long a shard goes on logging changes for a backup that has died. */
+  private static final Duration LEASE = Duration.ofMinutes(1);
+
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
+  private static final Duration UNSUBSCRIBE_LIMIT = Duration.ofSeconds(3);
+
+  /** A shard commits nothing while it reads a page, so pages are small. */
+  private static final int MOST_PAGE_ROWS = 512;
+
+  private static final int LEAST_PAGES_A_SECOND = 20;
+
+  private record Exchange(Call call, Backup.Reply reply) {}
+
+  private final long subscriber = new SecureRandom().nextLong();
+  private final BackupRouter router;
+  private final BackupProtocol protocol;
+  private final Duration timeout;
+  private final PrintWriter progress;
+  private long rowsCopied;
+  private long cursorsCopied;
+
+  BackupRun(
+      BackupRouter router,
+      List<Integer> firstSlots,
+      int rowsPerSecond,
+      Duration timeout,
+      PrintWriter progress) {
+    this.router = router;
+    this.timeout = timeout;
+    this.progress = progress;
+    protocol =
+        new BackupProtocol(
+            firstSlots,
+            (int) LEASE.dividedBy(Backup.LEASE_TICK),
+            Math.clamp(rowsPerSecond / LEAST_PAGES_A_SECOND, 1, MOST_PAGE_ROWS));
+  }
+
+  /** Returns the finished protocol. However it ends, the shards are asked to stop logging. */
+  BackupProtocol copyTo(BackupSink sink) throws InterruptedException {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      var exchanges = new ExecutorCompletionService<Exchange>(threads);
+      long lastSent = 0;
+      long reportedAt = System.nanoTime();
+      while (protocol.phase() != BackupProtocol.Phase.DONE) {
+        for (Call call : protocol.callsAfter(lastSent)) {
+          lastSent = call.number();
+          var _ = exchanges.submit(() -> exchange(call));
+        }
+        Future<Exchange> done = exchanges.poll(1, TimeUnit.SECONDS);
+        if (done != null) {
+          accept(done.get(), sink);
+        }
+        if (System.nanoTime() - reportedAt > PROGRESS_PERIOD.toNanos()) {
+          reportedAt = System.nanoTime();
+          reportProgress();
+        }
+      }
+      return protocol;
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof Exit exit ? exit : new IllegalStateException(failure);
+    } finally {
+      threads.shutdownNow();
+      unsubscribe();
+    }
+  }
+
+  private Exchange exchange(Call call) throws InterruptedException {
+    if (call.idle()) {
+      Thread.sleep(IDLE_PAUSE);
+    }
+    return router
+        .ask(subscriber, call.number(), call.slot(), call.query(), timeout)
+        .map(reply -> new Exchange(call, reply))
+        .orElseThrow(
+            () ->
+                new Exit(
+                    Exit.FAILED,
+                    ("no backup was made: for %d s, shard %d was out of reach or had a transaction"
+                            + " in doubt. See status.")
+                        .formatted(timeout.toSeconds(), router.topology().shardOf(call.slot()))));
+  }
+
+  private void accept(Exchange exchange, BackupSink sink) {
+    if (exchange.call().query() instanceof Backup.ReadPage read
+        && exchange.reply().answer() instanceof Backup.Page page) {
+      rowsCopied += page.rows().size();
+      cursorsCopied += page.next() - read.cursor();
+    }
+    protocol.accept(exchange.reply(), sink);
+  }
+
+  private void reportProgress() {
+    progress.printf(
+        "Copied %,d keys and ids: about %d%%.%n",
+        rowsCopied, 100 * cursorsCopied / (Backup.Section.values().length * ScanCursors.END));
+    progress.flush();
+  }
+
+  /** A shard that misses this stops when the lease ends. */
+  private void unsubscribe() throws InterruptedException {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      threads.invokeAll(
+          protocol.firstSlots().stream().map(this::unsubscription).toList(),
+          UNSUBSCRIBE_LIMIT.toMillis(),
+          TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** The protocol's own calls are numbered above 0. */
+  private Callable<Object> unsubscription(int slot) {
+    return () -> router.ask(subscriber, -slot, slot, new Backup.Unsubscribe(), UNSUBSCRIBE_LIMIT);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.piecewise.store.admin;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.server.command.Glob;
+import dev.piecewise.store.server.node.BackupKeys;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "export",
+    sortOptions = false,
+    description = {
+      "Prints a backup's keys as JSON lines, with \"key\" and \"value\", in no useful order.",
+      "What is not UTF-8 is in Base64, beside \"key_encoding\" or \"value_encoding\"."
+    })
+public final class ExportCommand implements Callable<Integer> {
+  @Mixin private BackupOption from;
+
+  @Option(
+      names = "--match",
+      paramLabel = "PATTERN",
+      defaultValue = "*",
+      description = "Only the keys that match, as in SCAN.")
+  private String match;
+
+  @Override
+  public Integer call() {
+    var glob = new Glob(Bytes.of(match));
+    var keys = new BackupKeys(from.verified());
+    JsonFactory lines =
+        new JsonFactoryBuilder()
+            .rootValueSeparator("")
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+            .build();
+    // System.out would hide a full disk, and a writer would encode by the locale.
+    try (JsonGenerator out = lines.createGenerator(new FileOutputStream(FileDescriptor.out))) {
+      for (int part = 0; part < keys.parts(); part++) {
+        keys.read(
+            part,
+            (key, value) -> {
+              if (glob.matches(key)) {
+                print(key, value, out);
+              }
+            });
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw new Exit(Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
+    }
+    return Exit.HELD;
+  }
+
+  private static void print(Bytes key, Bytes value, JsonGenerator out) {
+    try {
+      out.writeStartObject();
+      printField("key", key, out);
+      printField("value", value, out);
+      out.writeEndObject();
+      out.writeRaw('\n');
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void printField(String name, Bytes bytes, JsonGenerator out) throws IOException {
+    String text = bytes.utf8();
+    if (Bytes.of(text).equals(bytes)) {
+      out.writeStringField(name, text);
+    } else {
+      out.writeBinaryField(name, bytes.unwrap());
+      out.writeStringField(name + "_encoding", "base64");
+    }
+  }
+}
