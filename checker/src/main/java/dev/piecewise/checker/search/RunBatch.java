@@ -2,11 +2,14 @@ package dev.piecewise.checker.search;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search.Strategy;
 import dev.piecewise.checker.search.RareStates.Way;
 import dev.piecewise.checker.search.Scheduler.Weather;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.world.StepHistory;
@@ -93,7 +96,7 @@ final class RunBatch {
     long number = hurried ? freshRuns++ + AUDIT_ONE_IN * thrift - FIRST_SLOW_RUN : run;
     boolean audited = number % (AUDIT_ONE_IN * thrift) == 0;
     boolean witnessed = number % (EVERY_EXPLANATION_ONE_IN * thrift) != 0;
-    StepHistory start = owner.starts.get(random.nextInt(owner.starts.size()));
+    StepHistory start = drawStart();
     Strategy strategy = strategies.get(random.nextInt(strategies.size()));
     // Even chances find a quarter as many hard bugs as the others do.
     if (strategies.contains(Strategy.SWARM)
@@ -111,10 +114,18 @@ final class RunBatch {
             steps);
   }
 
+  private StepHistory drawStart() {
+    if (owner.drawnShare == 0 || random.nextDouble() >= owner.drawnShare) {
+      return owner.starts.get(random.nextInt(owner.starts.size()));
+    }
+    List<Integer> number = List.of(random.nextInt(StepInput.DrawSettings.DRAWS));
+    return StepHistory.EMPTY.then(new Step(new StepInput.DrawSettings(), number, Step.WHOLE));
+  }
+
   /** Faults must sometimes stop early, since a later one may free a run that was stuck. */
   private int lengthOfRun() {
     boolean early =
-        owner.goal == null && !checkSession.check.finishes().isEmpty() && random.nextInt(3) == 0;
+        owner.goal == null && !checkSession.check.allFinishes().isEmpty() && random.nextInt(3) == 0;
     return early ? (int) Math.pow(stepsEach, Math.sqrt(random.nextDouble())) : stepsEach;
   }
 
@@ -220,10 +231,25 @@ final class RunBatch {
     } while (world.history().length() < end && steps.step());
     world.requireInvariants();
     world.testInvariantsEvery(hurried ? 4 * STEPS_PER_TEST : 1);
+    tryOutage(world);
     LivenessChecker.requireToFinish(checkSession, world, random);
+    if (tryOutage(world)) {
+      LivenessChecker.requireToFinish(checkSession, world, random);
+    }
     if (owner.goal == null && !checkSession.check.finishes().isEmpty()) {
       shakeWhenSettled(world, scheduler);
     }
+    return true;
+  }
+
+  /** Half the time, one of the check's outages begins here and lasts until its work is done. */
+  private boolean tryOutage(World world) {
+    List<Condition> promised = checkSession.check.finishesDespite();
+    if (owner.goal != null || promised.isEmpty() || random.nextBoolean()) {
+      return false;
+    }
+    LivenessChecker.requireToFinish(
+        checkSession, world, promised.get(random.nextInt(promised.size())), random);
     return true;
   }
 

@@ -127,6 +127,7 @@ public final class CoordinatorChecks implements Suite {
     return List.of(
         CoordinatorScenario.large(CoordinatorWorkload.busyLedger())
             .safety("safety.ledger")
+            .drawingSettings()
             .clockReadings(0, 1000, 5000)
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reaches("50 messages in flight", view -> view.inFlight() >= 50)
@@ -142,6 +143,7 @@ public final class CoordinatorChecks implements Suite {
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")
+            .drawingSettings()
             .clockReadings(0, 1000, 2000)
             .reachesMark(DECLINED, "answered IdReused", "answered Expired", "answered Unknown")
             .search(Search.deep(LOOSE, 1000, 300)),
@@ -173,10 +175,12 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 2000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.anything())
             .refinement("refines.anything")
+            .drawingSettings()
             .reachesMark(COMMITTED, DECLINED, "answered IdReused")
             .search(Search.deep(LOOSE, 500, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.sweeps())
             .refinement("refines.sweeps")
+            .drawingSettings()
             .reachesMark("answered Keys", "answered Size")
             .search(Search.deep(LOOSE, 1000, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.sweeps())

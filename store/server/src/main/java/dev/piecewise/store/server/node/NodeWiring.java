@@ -146,6 +146,7 @@ public final class NodeWiring {
                 .placedWith("shard"),
             MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
                 .drawingOn(Map.of(Participant.MEMORY, memory.shards))
+                .storing(StorageKind.SHARED_LOG)
                 .placedWith("shard"),
             MachineBinding.of(RecoveryPointFetcher.blueprint()),
             MachineBinding.of(Coordinator.blueprint(map, coordinator))
