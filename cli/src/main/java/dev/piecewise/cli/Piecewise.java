@@ -1,5 +1,8 @@
 package dev.piecewise.cli;
 
+import dev.piecewise.store.admin.BackupCommand;
+import dev.piecewise.store.admin.RestoreCommand;
+import dev.piecewise.store.admin.ExportCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
@@ -65,6 +68,9 @@ import picocli.CommandLine.ScopeType;
       ResumeCommand.class,
       RecoverCommand.class,
       AddCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
       BenchCommand.class,
       BenchIgniteCommand.class,
       AuditCommand.class,

@@ -37,7 +37,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    var glob = new Glob(Bytes.of(match));
+    var glob = new Glob(KeyArgument.asGiven(match));
     var keys = new BackupKeys(from.verified());
     JsonFactory lines =
         new JsonFactoryBuilder()

@@ -16,8 +16,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "locate", description = "Shows the slot, shard and leader of a key.")
 public final class LocateCommand implements Runnable {
-  private static final String REPLACEMENT = "\uFFFD";
-
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions target;
 
@@ -38,21 +36,9 @@ public final class LocateCommand implements Runnable {
 
   @Override
   public void run() {
-    int slot = Slots.of(keyAsGiven());
+    int slot = Slots.of(KeyArgument.asGiven(key));
     Status.Shard shard = target.status().ownerOf(slot);
     var location = new Location(slot, shard.id(), shard.leader());
     spec.commandLine().getOut().println(json ? Json.write(location) : location);
-  }
-
-  /** The JVM has decoded the argument by the locale, and replaced what made no sense in it. */
-  private Bytes keyAsGiven() {
-    Charset locale = Charset.forName(System.getProperty("sun.jnu.encoding"), UTF_8);
-    if (key.contains(REPLACEMENT) || !locale.newEncoder().canEncode(key)) {
-      throw new Exit(
-          Exit.BAD_INPUT,
-          "the key is not text in this locale's encoding, %s (for UTF-8, set LC_ALL=C.UTF-8)."
-              .formatted(locale));
-    }
-    return Bytes.wrap(key.getBytes(locale));
   }
 }

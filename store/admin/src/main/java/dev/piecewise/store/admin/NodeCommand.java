@@ -67,6 +67,12 @@ public final class NodeCommand implements Callable<Integer> {
   private boolean found;
 
   @Option(
+      names = "--restore",
+      paramLabel = "FOLDER",
+      description = "With --found: the backup that the new cluster begins with, the same for all founders.")
+  private Path restore;
+
+  @Option(
       names = "--witness",
       paramLabel = "FOLDER",
       description =
@@ -153,6 +159,10 @@ public final class NodeCommand implements Callable<Integer> {
         joining == null
             ? Exit.onBadInput(this::described)
             : joining.enter(data, tuning, clusterSecret);
+    Optional<BackupFolder> backup = Optional.ofNullable(restore).map(this::openBackup);
+    if (given.tuning().retentionSeconds() == null) {
+      backup.ifPresent(it -> tuning.defaultRetentionTo(it.manifest().retentionSeconds()));
+    }
     ClusterConfig config = Exit.onBadInput(() -> tuned(given));
     int id =
         joining == null
@@ -179,7 +189,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
     if (found) {
       String location = prepareWitness(config);
-      try (BulkLoader bulkLoader = load.source().map(keys -> pack(config, id, keys)).orElse(null)) {
+      try (BulkLoader bulkLoader = keysFor(config, backup).map(keys -> pack(config, id, keys)).orElse(null)) {
         StoreNode.found(config, id, data, location, Optional.ofNullable(bulkLoader));
       }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);
@@ -268,13 +278,32 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private BulkLoader pack(ClusterConfig config, int id, KeySource keys) {
-    String name = BulkLoader.nameFor(config.name(), keys);
+  private BackupFolder openBackup(Path folder) {
+    if (!found || load.source().isPresent()) {
+      throw new Exit(Exit.BAD_INPUT, "--restore goes with --found, and without --load.");
+    }
+    try {
+      return BackupFolder.open(folder);
+    } catch (IOException failure) {
+      throw BackupOption.refusal(failure);
+    }
+  }
+
+  private Optional<KeySource> keysFor(ClusterConfig config, Optional<BackupFolder> backup) {
+    if (backup.isPresent()) {
+      return backup.map(BackupKeys::new);
+    }
+    Optional<KeySource> keys = load.source();
+    String name = keys.map(it -> BulkLoader.nameFor(config.name(), it)).orElse(config.name());
     if (!name.equals(config.name())) {
       throw new Exit(
           Exit.BAD_INPUT,
           "to be founded with these keys, the cluster must be named " + name + " on every node.");
     }
+    return keys;
+  }
+
+  private BulkLoader pack(ClusterConfig config, int id, KeySource keys) {
     StoreNode.requireEmpty(data);
     try {
       // Once it holds the sorted keys, it is no longer empty, and would keep its permissions.

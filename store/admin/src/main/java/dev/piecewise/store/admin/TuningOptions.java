@@ -120,4 +120,8 @@ final class TuningOptions {
                 : recordingFolder.toAbsolutePath().toString(),
             requireNonNullElse(recordingLimitMib, recording.limitMib())));
   }
+
+  void defaultRetentionTo(int seconds) {
+    retentionSeconds = requireNonNullElse(retentionSeconds, seconds);
+  }
 }

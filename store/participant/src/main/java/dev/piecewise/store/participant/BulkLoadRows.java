@@ -1,5 +1,9 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.ops.TransactionIds;
+import java.util.Optional;
+import java.util.List;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import java.util.function.BiConsumer;
@@ -20,8 +24,17 @@ public final class BulkLoadRows {
     }
   }
 
-  /** For the shard as a whole, given how many keys it has. */
-  public static void ofCount(long keys, BiConsumer<Bytes, ShardRow> rows) {
-    rows.accept(RowKeys.KEY_COUNT, new ShardRow.KeyCount(keys, 0));
+  /** The retention time of a dated id begins anew. */
+  public static void ofId(Bytes id, RecordedOutcome outcome, BiConsumer<Bytes, ShardRow> rows) {
+    rows.accept(
+        RowKeys.id(id),
+        new ShardRow.OutcomeRecord(outcome, 0, Optional.empty(), List.of(), !TransactionIds.isDated(id)));
+  }
+
+  /** For the shard as a whole. */
+  public static void ofShard(
+      long keys, long undatedIds, long expiredBelowMillis, BiConsumer<Bytes, ShardRow> rows) {
+    rows.accept(RowKeys.KEY_COUNT, new ShardRow.KeyCount(keys, undatedIds));
+    rows.accept(RowKeys.GENERATION, new ShardRow.Generation(0, expiredBelowMillis));
   }
 }

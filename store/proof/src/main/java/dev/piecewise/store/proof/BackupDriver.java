@@ -151,14 +151,16 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
     changes.sort(Comparator.comparingLong(RowChange::cursor).thenComparing(RowChange::sequence));
     var entries = new ArrayList<Entry>();
     for (Pages range : pages.stream().map(PlacedPage::of).distinct().toList()) {
+      List<Backup.Page> chain =
+          pages.stream().filter(it -> it.of().equals(range)).map(PlacedPage::page).toList();
       var merger =
-          new PageMerger(
-              changes.stream()
-                  .filter(it -> it.section() == range.section())
-                  .filter(it -> it.cursor() >= ScanCursors.startOf(range.firstSlot()))
-                  .iterator(),
-              (name, content) -> entries.add(new Entry(name, content)));
-      pages.stream().filter(it -> it.of().equals(range)).forEach(it -> merger.merge(it.page()));
+          new PageMerger(chain.iterator(), (name, content) -> entries.add(new Entry(name, content)));
+      changes.stream()
+          .filter(it -> it.section() == range.section())
+          .filter(it -> it.cursor() >= ScanCursors.startOf(range.firstSlot()))
+          .filter(it -> it.cursor() < chain.getLast().next())
+          .forEach(merger::apply);
+      merger.finish();
     }
     return List.copyOf(entries);
   }

@@ -60,6 +60,7 @@ final class AdminCommands implements AutoCloseable {
   private final ProgressHistory history;
   private final WitnessAdmin witnessAdmin;
   private final Reconciliations reconciliations;
+  private final BackupRelay backupRelay;
 
   AdminCommands(
       ClusterConfig config,
@@ -79,6 +80,7 @@ final class AdminCommands implements AutoCloseable {
     history = new ProgressHistory(node);
     witnessAdmin = new WitnessAdmin(node, witnessAccess, generations.generation());
     reconciliations = new Reconciliations(node);
+    backupRelay = new BackupRelay(node);
   }
 
   CompletableFuture<Bytes> answer(List<Bytes> arguments) {
@@ -95,6 +97,7 @@ final class AdminCommands implements AutoCloseable {
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") ->
           eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
+      case String it when it.equals("BACKUP") -> backupRelay.answer(words.subList(1, words.size()));
       case String it when it.equals("WITNESS") ->
           eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
       case String it when it.equals("GENERATION") ->

@@ -1,8 +1,10 @@
 package dev.piecewise.store.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.Arrays;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.disk.RowSorter;
@@ -31,14 +33,15 @@ import java.util.stream.IntStream;
  * copy. They start as if their log's first command had written it all, and been forgotten since. So
  * a replica that loses its table copies another's, as it would at any later time.
  *
- * <p>The name of such a cluster ends with the digest of its keys. Nodes with other names refuse
- * each other, so founders that are loaded apart cannot begin with different rows.
+ * <p>Founders that are loaded apart compare the digests of their keys before they found anything,
+ * so they cannot begin with different rows. A cluster's name may end with that digest too.
  */
 public final class BulkLoader implements AutoCloseable {
   /** The name for a scratch folder, which a founder's empty folder may hold. */
   public static final String SCRATCH = ".piecewise-sorting";
 
   private static final String DIGEST_MARK = "+keys-";
+  private static final String DIGEST_FILE = "founding-keys";
   private static final String ROWS = "rows";
   private static final long FIRST_POSITION = 1;
   private static final int UNWANTED = -1;
@@ -50,6 +53,7 @@ public final class BulkLoader implements AutoCloseable {
   private final Path scratch;
   private final FileChannel lock;
   private final Map<Integer, Path> tables = new ConcurrentHashMap<>();
+  private String digest;
 
   private BulkLoader(Path scratch, FileChannel lock) {
     this.scratch = scratch;
@@ -109,6 +113,7 @@ public final class BulkLoader implements AutoCloseable {
 
   private void fill(ClusterConfig config, List<Integer> nodes, KeySource source)
       throws IOException {
+    digest = source.digest();
     ShardMap map = config.shardMap();
     int[] shardOfSlot =
         IntStream.range(0, Slots.COUNT)
@@ -118,8 +123,9 @@ public final class BulkLoader implements AutoCloseable {
             .toArray();
     var sorter = new RowSorter(scratch.resolve(ROWS), config.shards(), NodeWiring.codec());
     var keys = new AtomicLongArray(config.shards());
+    var undatedIds = new AtomicLongArray(config.shards());
     inParallel(
-        IntStream.range(0, source.parts()),
+        IntStream.range(0, source.parts()).filter(part -> isWanted(source.slotsOf(part), shardOfSlot)),
         part -> {
           var counts = new long[config.shards()];
           try (var chute = sorter.newChute()) {
@@ -133,6 +139,15 @@ public final class BulkLoader implements AutoCloseable {
                         key, value, (row, shardRow) -> chute.add(shard, row, shardRow));
                   }
                 });
+            source.readIds(
+                part,
+                (id, outcome) -> {
+                  int shard = shardOfSlot[Slots.of(id)];
+                  if (shard != UNWANTED) {
+                    undatedIds.addAndGet(shard, TransactionIds.isDated(id) ? 0 : 1);
+                    BulkLoadRows.ofId(id, outcome, (row, shardRow) -> chute.add(shard, row, shardRow));
+                  }
+                });
           }
           IntStream.range(0, counts.length).forEach(shard -> keys.addAndGet(shard, counts[shard]));
         });
@@ -140,12 +155,15 @@ public final class BulkLoader implements AutoCloseable {
         IntStream.of(IntStream.of(shardOfSlot).filter(it -> it != UNWANTED).distinct().toArray()),
         shard -> {
           try (var chute = sorter.newChute()) {
-            BulkLoadRows.ofCount(
-                keys.get(shard), (row, shardRow) -> chute.add(shard, row, shardRow));
+            BulkLoadRows.ofShard(keys.get(shard), undatedIds.get(shard), source.expiredBelowMillis(map.slotsOf(shard).getFirst()), (row, shardRow) -> chute.add(shard, row, shardRow));
             chute.add(shard, StoredTable.POSITION_KEY, FIRST_POSITION);
           }
           tables.put(shard, sorter.sort(shard));
         });
+  }
+
+  private static boolean isWanted(SlotRange slots, int[] shardOfSlot) {
+    return Arrays.stream(shardOfSlot, slots.first(), slots.last() + 1).anyMatch(it -> it != UNWANTED);
   }
 
   /** Returns only when no job runs, even if one has failed: the scratch folder is erased next. */
@@ -168,6 +186,17 @@ public final class BulkLoader implements AutoCloseable {
       case IOException e -> throw e;
       default -> throw (RuntimeException) failure.get();
     }
+  }
+
+  /** Notes in a founder's folder which keys it has, for the founders to compare. */
+  void storeDigest(Path folder) throws IOException {
+    DurableFiles.replace(folder.resolve(DIGEST_FILE), digest.getBytes(ISO_8859_1));
+  }
+
+  /** Empty if the founder has no keys. */
+  static String digestIn(Path folder) throws IOException {
+    Path file = folder.resolve(DIGEST_FILE);
+    return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
   }
 
   /** Empty for the directory, which starts with nothing. */

@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.machine.Bytes;
 import java.io.IOException;
 import java.util.function.BiConsumer;
@@ -14,4 +16,17 @@ public interface KeySource {
 
   /** Gives each key of a part, with its value. Fails unless they are those of the digest. */
   void read(int part, BiConsumer<Bytes, Bytes> taker) throws IOException;
+
+  /** Gives each id of a part, with its outcome. */
+  default void readIds(int part, BiConsumer<Bytes, RecordedOutcome> taker) throws IOException {}
+
+  /** A part has no key or id outside these. */
+  default SlotRange slotsOf(int part) {
+    return SlotRange.ALL;
+  }
+
+  /** Above the deadline of every id in these slots whose outcome has been forgotten. */
+  default long expiredBelowMillis(SlotRange slots) {
+    return Long.MIN_VALUE;
+  }
 }
