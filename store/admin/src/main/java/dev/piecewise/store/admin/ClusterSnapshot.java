@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -216,9 +218,11 @@ public record ClusterSnapshot(
       }
     }
     Verdict ofDirectory = judge(ReplicaGroup.DIRECTORY, atlas.directory(), true, directory);
+    List<Status.Shard> shards =
+        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList();
     return new Status(
         config.ids().stream().map(id -> node(id, pidOf, dataOf)).toList(),
-        atlas.shards().stream().map(shard -> shard(shard, byShard)).toList(),
+        shards,
         leaderAmong(directory).orElse(null),
         atlas.directory().stream().sorted().toList(),
         ofDirectory.health(),
@@ -228,7 +232,40 @@ public record ClusterSnapshot(
         WitnessStatus.of(reports.values()),
         inDoubt,
         orphaned,
-        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum());
+        byShard.values().stream().mapToLong(ClusterSnapshot::permanentIdsOf).sum(),
+        blockedBy(shards));
+  }
+
+  private List<Status.Blocked> blockedBy(List<Status.Shard> shards) {
+    List<Integer> out =
+        shards.stream()
+            .filter(it -> it.state() == Health.UNAVAILABLE)
+            .map(Status.Shard::id)
+            .toList();
+    return reports.values().stream()
+        .flatMap(report -> report.faults().inDoubt().stream())
+        .map(
+            it ->
+                new Status.Blocked(
+                    it.shard(),
+                    it.id(),
+                    it.keys(),
+                    it.awaited().stream()
+                        .map(atlas::shardOf)
+                        .filter(out::contains)
+                        .distinct()
+                        .toList()))
+        .filter(it -> !it.waitsFor().isEmpty())
+        .toList();
+  }
+
+  private String slownessOf(int node) {
+    return reports.values().stream()
+        .map(it -> it.faults().slowNodes().get(node))
+        .filter(Objects::nonNull)
+        .map(it -> it.name().toLowerCase(Locale.ROOT))
+        .findFirst()
+        .orElse(null);
   }
 
   /** A deposed leader may report too. */
@@ -255,7 +292,9 @@ public record ClusterSnapshot(
           drained,
           false,
           false,
-          false);
+          false,
+          (id < atlas.config().nodes().size() ? atlas.config() : config).node(id).zone(),
+          null);
     }
     Life life = report.hasRecovered() ? Life.UP : Life.RECOVERING;
     return new Status.Node(
@@ -270,7 +309,9 @@ public record ClusterSnapshot(
         drained,
         report.diskHung(),
         report.hasOldDisk(),
-        report.disk().isStranded());
+        report.disk().isStranded(),
+        report.faults().zone(),
+        slownessOf(id));
   }
 
   /** Whether each shard that is not as it was has a leader, and all its running replicas count. */

@@ -10,9 +10,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -122,16 +125,38 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     ClusterSnapshot clusterSnapshot = survey();
     boolean taken =
         id < clusterSnapshot.config().nodes().size()
-            && !clusterSnapshot.config().node(id).withHttp(member.http()).equals(member);
+            && !clusterSnapshot
+                .config()
+                .node(id)
+                .inZone(null)
+                .withHttp(member.http())
+                .equals(member);
     ChangeSubmission join = ChangeSubmission.toJoin(member, folder.secretFile().read());
     if (taken
         || ChangeSubmission.requireDone(join.put(clusterSnapshot, Joining.LIMIT)).node() != id) {
       throw new Exit(Exit.BAD_INPUT, "node " + id + " has joined from elsewhere: use node --join.");
     }
     var grown =
-        config.withNodes(Stream.concat(config.nodes().stream(), Stream.of(member)).toList());
+        config.withNodes(
+            Stream.concat(config.nodes().stream(), Stream.of(member.inZone(smallestZone())))
+                .toList());
     Folders.writeConfig(folder.configFile(), grown);
     return new LocalCluster(folder, grown, tenure);
+  }
+
+  /** Null if the cluster has no zones. */
+  private String smallestZone() {
+    List<String> zones =
+        config.holders().stream()
+            .map(config::node)
+            .filter(it -> !it.removed())
+            .map(ClusterConfig.Member::zone)
+            .filter(Objects::nonNull)
+            .toList();
+    return zones.stream()
+        .distinct()
+        .min(Comparator.comparing(it -> Collections.frequency(zones, it)))
+        .orElse(null);
   }
 
   /** Starts one node on whatever its folder holds, and returns once it answers. */

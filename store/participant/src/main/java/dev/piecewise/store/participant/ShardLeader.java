@@ -257,6 +257,10 @@ final class ShardLeader {
     return shardAdmission.isAtRest();
   }
 
+  List<Participant.InDoubt> oldestInDoubt(int most) {
+    return preparedTransactions.oldestInDoubt(most);
+  }
+
   Participant.Status status() {
     return new Participant.Status(
         isServing(),

@@ -16,7 +16,9 @@ import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One replica of the directory. While its table leads it runs a {@link DirectoryLeader}; otherwise
@@ -37,6 +39,7 @@ public final class PlacementDirectory implements Machine<Object> {
           TopologyTimelines.class,
           UnwitnessedChanges.class,
           LoggedMarks.class,
+          LoggedObservations.class,
           MarkHistory.class);
 
   private final Topology founding;
@@ -63,6 +66,11 @@ public final class PlacementDirectory implements Machine<Object> {
     return Optional.ofNullable(directoryLeader).flatMap(DirectoryLeader::witnessProblem);
   }
 
+  /** While it leads: the nodes that are to lead nothing. */
+  public Map<Integer, Slowness> slowNodes() {
+    return directoryLeader == null ? new TreeMap<>() : directoryLeader.slowNodes();
+  }
+
   public static Blueprint blueprint(Topology founding, PlacementSettings settings) {
     return new Blueprint(INTERFACES, _ -> new PlacementDirectory(founding, settings));
   }
@@ -84,6 +92,7 @@ public final class PlacementDirectory implements Machine<Object> {
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe ->
           directoryLeader.hear(reachabilityProbe);
       case Witness.Reply reply -> directoryLeader.hear(reply, context);
+      case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load, context);
       case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->
           directoryLeader.recall(fullTopology, context);

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,8 +20,8 @@ import java.util.stream.Stream;
 /**
  * What every node of a cluster is told. The name, the first number of shards and which nodes first
  * held them or only coordinated are fixed at the founding, whatever placement has done since.
- * Addresses and tuning may change between starts, and a node learns of those that have joined even
- * if they are not listed.
+ * Addresses, zones and tuning may change between starts, and a node learns of those that have
+ * joined even if they are not listed.
  *
  * @param nodes a node's id is its place in this list
  * @param founding null in the description from which a cluster is founded. A node then learns it
@@ -42,6 +43,7 @@ public record ClusterConfig(
    * @param joined it came after the founding
    * @param removed it has left for good, and is listed only to keep its id taken
    * @param http where it serves metrics and the status page, or null for nowhere
+   * @param zone its failure domain, such as a rack, or null if it shares one with no other node
    */
   public record Member(
       Address client,
@@ -49,13 +51,17 @@ public record ClusterConfig(
       boolean coordinatorOnly,
       boolean joined,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Address http) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Address http,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String zone) {
     public Member {
+      require(
+          zone == null || (zone.matches("[^\\p{Cntrl},]{1,64}") && zone.equals(zone.strip())),
+          "a zone's name has 1 to 64 characters, with no comma, and no space at either end");
       require(client != null && peer != null, "each node needs a client and a peer address");
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly, boolean joined) {
-      this(client, peer, coordinatorOnly, joined, false, null);
+      this(client, peer, coordinatorOnly, joined, false, null, null);
     }
 
     public Member(Address client, Address peer, boolean coordinatorOnly) {
@@ -63,19 +69,23 @@ public record ClusterConfig(
     }
 
     public Member asJoined() {
-      return new Member(client, peer, coordinatorOnly, true, removed, http);
+      return new Member(client, peer, coordinatorOnly, true, removed, http, zone);
     }
 
     public Member asRemoved() {
-      return new Member(client, peer, coordinatorOnly, joined, true, http);
+      return new Member(client, peer, coordinatorOnly, joined, true, http, zone);
     }
 
     public Member withHttp(Address address) {
-      return new Member(client, peer, coordinatorOnly, joined, removed, address);
+      return new Member(client, peer, coordinatorOnly, joined, removed, address, zone);
+    }
+
+    public Member inZone(String name) {
+      return new Member(client, peer, coordinatorOnly, joined, removed, http, name);
     }
 
     Addresses addresses() {
-      return new Addresses(client.toString(), peer.toString());
+      return new Addresses(client.toString(), peer.toString(), Optional.ofNullable(zone));
     }
   }
 
@@ -95,6 +105,10 @@ public record ClusterConfig(
         "the nodes that have joined come after the founders");
     nodes = List.copyOf(nodes);
     tuning = Objects.requireNonNullElse(tuning, Tuning.DEFAULT);
+    require(
+        founding != null || zonesOf(nodes).length() <= ZoneLayout.LONGEST,
+        "the founders' zones are too many or too mixed: list the nodes zone by zone, in 100 zones"
+            + " at most");
     Integer asked = tuning.retentionSeconds();
     if (founding != null && asked != null && asked != founding.retentionSeconds()) {
       throw new IllegalArgumentException(
@@ -154,7 +168,16 @@ public record ClusterConfig(
 
   /** Where the shards were at the founding. */
   public ShardMap shardMap() {
-    return InitialPlacement.spread(shards, founders());
+    return InitialPlacement.spread(shards, founders(), foundingZones());
+  }
+
+  /** See {@link ZoneLayout}. */
+  String foundingZones() {
+    return founding == null ? zonesOf(nodes) : founding.zones();
+  }
+
+  private static String zonesOf(List<Member> nodes) {
+    return ZoneLayout.of(founders(nodes).stream().map(id -> nodes.get(id).zone()).toList());
   }
 
   public Topology foundingChart() {
@@ -167,16 +190,20 @@ public record ClusterConfig(
 
   /** The founding chart, with this many of the nodes. */
   Topology chartOf(int count) {
+    boolean zoned = !foundingZones().equals(ZoneLayout.NONE);
     return Topology.founding(
-        IntStream.range(0, count).mapToObj(this::charted).toList(),
-        founders().stream().limit(InitialPlacement.REPLICAS).toList(),
+        IntStream.range(0, count).mapToObj(id -> charted(id, zoned)).toList(),
+        InitialPlacement.directory(founders(), foundingZones()),
         shardMap());
   }
 
-  private dev.piecewise.store.contracts.placement.ClusterMember charted(int id) {
+  private dev.piecewise.store.contracts.placement.ClusterMember charted(
+      int id, boolean foundedInZones) {
     Role role = node(id).coordinatorOnly() ? Role.COORDINATOR_ONLY : Role.HOLDER;
+    // A zone that was given later enters the topology when its node reports it.
+    Member founded = foundedInZones ? node(id) : node(id).inZone(null);
     return new dev.piecewise.store.contracts.placement.ClusterMember(
-        id, ShardMap.FOUNDING, node(id).addresses(), role);
+        id, ShardMap.FOUNDING, founded.addresses(), role);
   }
 
   /**
@@ -197,7 +224,8 @@ public record ClusterConfig(
                   : charted.role() == Role.COORDINATOR_ONLY,
               !listed || node(charted.id()).joined(),
               removed || (listed && node(charted.id()).removed()),
-              listed ? node(charted.id()).http() : null);
+              listed ? node(charted.id()).http() : null,
+              charted.addresses().zone().orElse(null));
       if (listed) {
         updated.set(charted.id(), member);
       } else {
@@ -219,7 +247,8 @@ public record ClusterConfig(
       apart.add(
           it.removed() || taken.add(it.peer())
               ? it
-              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined()));
+              : new Member(it.client(), nowhere, it.coordinatorOnly(), it.joined())
+                  .inZone(it.zone()));
     }
     return withNodes(apart);
   }
@@ -248,6 +277,12 @@ public record ClusterConfig(
 
   public ClusterConfig withNodes(List<Member> others) {
     return new ClusterConfig(name, shards, others, tuning, founding);
+  }
+
+  public ClusterConfig withZone(int id, String zone) {
+    var changed = new ArrayList<>(nodes);
+    changed.set(id, node(id).inZone(zone));
+    return withNodes(changed);
   }
 
   public ClusterConfig withHttp(int id, Address address) {
