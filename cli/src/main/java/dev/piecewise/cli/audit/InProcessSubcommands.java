@@ -1,5 +1,6 @@
 package dev.piecewise.cli.audit;
 
+import dev.piecewise.store.admin.Ports;
 import dev.piecewise.audit.operator.Subcommands;
 import dev.piecewise.cli.Piecewise;
 import dev.piecewise.store.admin.SecretFile;
@@ -37,6 +38,11 @@ public final class InProcessSubcommands implements Subcommands {
             .setErr(new PrintWriter(err, true))
             .execute(words.toArray(String[]::new));
     return new Outcome(exitCode, out.toString(), err.toString());
+  }
+
+  @Override
+  public int freePort() {
+    return Ports.freeFor(1);
   }
 
   @Override

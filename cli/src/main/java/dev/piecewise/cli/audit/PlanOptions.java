@@ -50,6 +50,14 @@ final class PlanOptions {
       description = "Splits and moves shards behind the faults. Default: unless they are named.")
   private Boolean churn;
 
+  /**
+   * Only this judges backups on real processes. It is off since each backup is restored on this
+   * machine, which takes seconds and the room for all the cluster's keys. Turn it on after a change
+   * to the commit protocol or to backups. See journal/backup.md.
+   */
+  @Option(names = "--backups", description = "Takes backups all along, and then restores each.")
+  private boolean backups;
+
   @Option(
       names = "--crowds",
       paramLabel = "N",
@@ -97,6 +105,7 @@ final class PlanOptions {
                 kinds,
                 faults != null,
                 churn == null ? local && faults == null : churn,
+                backups,
                 count,
                 time,
                 warmUp,

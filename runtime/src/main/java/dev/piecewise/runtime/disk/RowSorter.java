@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import java.util.function.Consumer;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
@@ -60,7 +61,6 @@ public final class RowSorter {
     this.folder = folder;
     this.codec = codec;
     locks = Stream.generate(Object::new).limit(bins).toArray();
-    RocksStore.loadLibrary(folder.toAbsolutePath());
   }
 
   /** One thread's way in. Its rows count once it is closed. */
@@ -111,6 +111,7 @@ public final class RowSorter {
 
   /** Makes the file of a bin that has all its rows, and at least one. */
   public Path sort(int bin) throws IOException {
+    RocksStore.loadLibrary(folder.toAbsolutePath());
     Path sorted = folder.resolve(bin + ".sorted");
     try (var file = FileChannel.open(unsorted(bin));
         var arena = Arena.ofConfined();
@@ -138,6 +139,23 @@ public final class RowSorter {
     }
     Files.delete(unsorted(bin));
     return sorted;
+  }
+
+  /** In place of {@link #sort}: gives a bin's values, if it has any, in the order of their keys. */
+  public void drain(int bin, Consumer<Object> values) throws IOException {
+    if (Files.notExists(unsorted(bin))) {
+      return;
+    }
+    try (var file = FileChannel.open(unsorted(bin));
+        var arena = Arena.ofConfined()) {
+      MemorySegment rows = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+      for (var places = inOrder(rows).iterator(); places.hasNext(); ) {
+        long row = places.nextLong();
+        int length = rows.get(LENGTH, row + Integer.BYTES);
+        values.accept(codec.decode(bytesAt(rows, after(rows, row) - length, length)));
+      }
+    }
+    Files.delete(unsorted(bin));
   }
 
   /** By the first eight bytes of each key, and only then, if need be, by the rest. */

@@ -124,7 +124,7 @@ public final class BackupCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     List<Integer> firstSlots =
         router.topology().shards().stream().map(TopologyReport.Shard::first).toList();
-    BackupSpool spool = writer.newSpool(firstSlots, BackupRelay.codec());
+    BackupSpool spool = writer.newSpool(firstSlots);
     BackupProtocol done = new BackupRun(router, firstSlots, rate, timeout, progress).copyTo(spool);
     Instant ended = Instant.now();
     progress.println("The cluster has been read. Writing the files.");

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
  * nothing else ever allows that.
  */
 public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
+  /** How the name of a cluster begins that was founded from a backup. */
+  static final String RESTORED = "restored-";
+
   /** As a node spells it, from its data folder. */
   private static final String WITNESS = "../witness";
 
@@ -124,6 +127,9 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
   void found(ClusterConfig config, Optional<KeySource> keys) throws IOException {
     Path intent = path.resolve("founding.json");
     if (Files.exists(intent)) {
+      if (keys.isEmpty() && Folders.readConfig(intent).name().startsWith(RESTORED)) {
+        throw new Exit(Exit.BAD_INPUT, "a restore to " + path + " did not finish: run it again.");
+      }
       for (int node = 0; node < Folders.readConfig(intent).nodes().size(); node++) {
         Folders.erase(data(node));
       }

@@ -85,6 +85,23 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
+  /** Founds a cluster from a backup, and leaves it stopped. */
+  static LocalCluster restore(ClusterFolder folder, ShapeOptions shape, KeySource backup)
+      throws IOException {
+    try (var _ = folder.lock()) {
+      if (folder.config().isPresent()) {
+        throw new Exit(
+            Exit.BAD_INPUT, folder.path() + " holds a cluster already: restore to a new folder.");
+      }
+      ClusterConfig fresh = shape.applyTo(Optional.empty());
+      var cluster =
+          new LocalCluster(folder, fresh.named(ClusterFolder.RESTORED + fresh.name()), Tenure.UNTIL_STOPPED);
+      cluster.provideSecret();
+      folder.found(cluster.config, Optional.of(backup));
+      return cluster;
+    }
+  }
+
   /** Draws one if there is none. No data depends on it, but nodes that are running do. */
   private void provideSecret() throws IOException {
     SecretFile file = folder.secretFile();

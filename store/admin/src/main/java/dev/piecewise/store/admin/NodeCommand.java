@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.backup.BackupFolder;
+import dev.piecewise.store.server.node.BackupKeys;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;

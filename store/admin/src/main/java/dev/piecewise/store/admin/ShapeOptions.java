@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.piecewise.store.server.backup.BackupManifest;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterIdentity;
 import dev.piecewise.store.server.node.Tuning;
@@ -48,6 +49,12 @@ public final class ShapeOptions {
       port = Ports.freeFor(Math.clamp(nodes + requireNonNullElse(coordinators, 0), 0, MOST_NODES));
     }
     return this;
+  }
+
+  /** Fills in the shards and the retention time of a backup, except where flags were given. */
+  void defaultTo(BackupManifest backup) {
+    shards = requireNonNullElse(shards, backup.shards());
+    tuning.defaultRetentionTo(backup.retentionSeconds());
   }
 
   /** Gives it a node without shards, unless a flag says otherwise. */

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Edits a node's files. It knows their names, and nothing of their formats. */
-final class FileCorruptor {
+public final class FileCorruptor {
   private static final int SECTOR_BYTES = 512;
 
   private FileCorruptor() {}
@@ -112,7 +112,7 @@ final class FileCorruptor {
     }
   }
 
-  static void erase(Path folder) throws IOException {
+  public static void erase(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (var paths = Files.walk(folder)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

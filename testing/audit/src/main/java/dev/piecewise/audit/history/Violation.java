@@ -31,6 +31,8 @@ public record Violation(Kind kind, String sentence, List<Exchange> evidence) {
     WRONG_VALUE,
     /** The ledger load's balances or journal entries are not those of its committed transfers. */
     WRONG_LEDGER,
+    /** A restored backup lacks what was answered before it began, or has half a transaction. */
+    WRONG_BACKUP,
     /** DBSIZE and SCAN disagree about a cluster at rest. */
     WRONG_COUNT,
     /** A write was acknowledged while no disk could sync. */

@@ -18,6 +18,9 @@ public interface Subcommands {
   /** Runs a verb that starts no node. Any number of threads may. */
   Outcome run(List<String> words);
 
+  /** A port on which a local cluster of one node can serve. */
+  int freePort();
+
   /** The words that start the command as a process, whose environment its nodes inherit. */
   List<String> launcher();
 }

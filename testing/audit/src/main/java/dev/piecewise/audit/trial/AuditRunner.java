@@ -3,6 +3,7 @@ package dev.piecewise.audit.trial;
 import static dev.piecewise.audit.history.Violation.Kind.UNAVAILABLE;
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_LEDGER;
 
+import dev.piecewise.audit.backup.BackupAudit;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.piecewise.audit.faults.Event;
 import dev.piecewise.audit.faults.Fault;
@@ -99,7 +100,8 @@ public final class AuditRunner {
       List<Fault> kinds = possibleFaults(nemesis);
       nemesis.prepareBeforeLoad(kinds);
       Verdict verdict = null;
-      try (var workload = new Workload(nodes.clients(), clock, history, operator.recovery())) {
+      try (var workload = new Workload(nodes.clients(), clock, history, operator.recovery());
+          BackupAudit backups = plan.backsUp() ? new BackupAudit(operator, cluster.nodes(), runFolder.backups(), plan.seed(), progress) : null) {
         try (Load load =
             ledger.offer(Traffic.endless(plan.rate(), plan.warmUp()), this::noteWait)) {
           workload.start(plan.seed(), plan.crowds());
@@ -109,6 +111,9 @@ public final class AuditRunner {
           workload.stop();
         } finally {
           loadSeconds = clock.seconds();
+        }
+        if (backups != null) {
+          judge(backups);
         }
         progress.accept("Reading everything back...");
         readBack(workload, nemesis.processes());
@@ -128,6 +133,15 @@ public final class AuditRunner {
       }
       save(nemesis, verdict);
     }
+  }
+
+  private void judge(BackupAudit backups) throws IOException, InterruptedException {
+    backups.close();
+    if (backups.taken() == 0) {
+      missed.add("backup");
+    }
+    operator.awaitWhole();
+    breaches.addAll(backups.judge());
   }
 
   private int retentionSecondsOf(Cluster cluster) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param insists whether a kind that cannot be had here is an error, and not just left out
  * @param churns whether shards split and move behind the faults
+ * @param backsUp whether backups are taken all along, and restored afterwards
  * @param crowds of recorded clients, each about 30 strong and on keys of its own
  * @param rate the transfers that the ledger load offers each second
  */
@@ -18,6 +19,7 @@ public record Plan(
     List<Fault> faults,
     boolean insists,
     boolean churns,
+    boolean backsUp,
     int count,
     Duration time,
     Duration warmUp,

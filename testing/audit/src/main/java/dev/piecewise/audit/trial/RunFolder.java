@@ -20,6 +20,10 @@ public record RunFolder(Path path) {
     return path.resolve("history");
   }
 
+  Path backups() {
+    return path.resolve("backups");
+  }
+
   Path attic() {
     return path.resolve("attic");
   }

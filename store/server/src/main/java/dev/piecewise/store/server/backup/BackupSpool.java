@@ -49,8 +49,11 @@ public final class BackupSpool implements BackupSink {
 
   private final Path scratch;
   private final Path data;
-  private final Codec codec;
-  private final Encoder encoder;
+
+  /** Only this process reads what it writes, so the types need no fixed numbers. */
+  private final Codec codec = Codec.of(List.of(), List.of(Backup.Page.class, RowChange.class));
+
+  private final Encoder encoder = codec.newEncoder();
   private final Map<Backup.Section, NavigableMap<Integer, Part>> parts =
       new EnumMap<>(Backup.Section.class);
   private final int binsInAPart;
@@ -58,12 +61,10 @@ public final class BackupSpool implements BackupSink {
   private final RowSorter.Chute chute;
   private long changes;
 
-  BackupSpool(Path scratch, Path data, Collection<Integer> firstSlots, Codec codec)
+  BackupSpool(Path scratch, Path data, Collection<Integer> firstSlots)
       throws IOException {
     this.scratch = scratch;
     this.data = data;
-    this.codec = codec;
-    encoder = codec.newEncoder();
     var firsts = new TreeSet<>(firstSlots);
     firsts.add(0);
     binsInAPart = Math.ceilDiv(BINS_IN_A_SECTION, firsts.size());

@@ -55,13 +55,13 @@ public final class BackupWriter implements Closeable {
   }
 
   /** Begins a try, and erases all of the one before. Each of the slots begins a data file. */
-  public BackupSpool newSpool(Collection<Integer> firstSlots, Codec codec) throws IOException {
+  public BackupSpool newSpool(Collection<Integer> firstSlots) throws IOException {
     Path data = folder.resolve(BackupFolder.DATA);
     for (Path it : List.of(scratch, data)) {
       DurableFiles.erase(it);
       DurableFiles.create(it);
     }
-    return new BackupSpool(scratch, data, firstSlots, codec);
+    return new BackupSpool(scratch, data, firstSlots);
   }
 
   public BackupFolder finish(BackupManifest manifest) throws IOException {

@@ -45,8 +45,7 @@ public final class BackupRelay implements Machine<Backup.Reply> {
     self = node.attach(Placement.DESK.at(node.id()), _ -> this, Backup.READER);
   }
 
-  /** It can encode all that {@link Backup} has. */
-  public static Codec codec() {
+  private static Codec codec() {
     return Lazy.CODEC;
   }
 

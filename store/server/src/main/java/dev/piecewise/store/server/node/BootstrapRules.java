@@ -135,6 +135,13 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
               .formatted(
                   founders, witnesses.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
     }
+    List<String> keys = founders.stream().map(node -> ((Prepared) answers.get(node)).keys()).toList();
+    if (keys.stream().distinct().count() > 1) {
+      return new Undecided(
+          ("the founders %s were prepared from different backups, %s. Erase their folders, and run"
+                  + " --found with the same --restore on each")
+              .formatted(founders, keys.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
+    }
     if (self != founders.getFirst()) {
       return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import java.util.Arrays;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DurableFiles;

@@ -23,8 +23,25 @@ sealed interface ClusterBinding {
    *
    * @param proposal the settings that it was prepared with; its id is this folder's own nonce
    * @param witness the location that it was prepared with
+   * @param keys the digest of those that it was prepared with; empty if there are none
    */
-  record Prepared(ClusterIdentity proposal, String witness) implements ClusterBinding {
+  record Prepared(ClusterIdentity proposal, String witness, String keys) implements ClusterBinding {
+    /** No path has this character. */
+    private static final String SEPARATOR = "\0";
+
+    Prepared(ClusterIdentity proposal, String witness) {
+      this(proposal, witness, "");
+    }
+
+    static Prepared of(ClusterIdentity proposal, String details) {
+      String[] both = details.split(SEPARATOR, 2);
+      return new Prepared(proposal, both[0], both.length > 1 ? both[1] : "");
+    }
+
+    String details() {
+      return witness + SEPARATOR + keys;
+    }
+
     @Override
     public String suffix() {
       return suffixOf("prepared", proposal);
@@ -71,7 +88,7 @@ sealed interface ClusterBinding {
   /**
    * Empty unless the identity is that of a cluster with this name, shards and founders.
    *
-   * @param details the witness of a prepared folder, or the nonces of a bound one
+   * @param details the witness and keys of a prepared folder, or the nonces of a bound one
    */
   static Optional<ClusterBinding> parse(ClusterConfig config, String identity, String details) {
     if (!identity.startsWith(config.layout())) {
@@ -89,7 +106,7 @@ sealed interface ClusterBinding {
         new ClusterIdentity(parts.group(2), Integer.parseInt(parts.group(3)), parts.group(4));
     return Optional.of(
         parts.group(1).equals("prepared")
-            ? new Prepared(clusterIdentity, details)
+            ? Prepared.of(clusterIdentity, details)
             : new Bound(clusterIdentity, details.lines().toList()));
   }
 }

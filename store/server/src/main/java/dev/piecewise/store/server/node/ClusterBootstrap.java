@@ -121,12 +121,13 @@ public final class ClusterBootstrap {
   }
 
   private Optional<ClusterBinding> stored() throws IOException {
+    String keys = BulkLoader.digestIn(folder);
     return FolderOwnership.clusterOf(folder, id)
         .flatMap(identity -> ClusterBinding.parse(config, identity, noncesIn(folder)))
         .map(
             binding ->
-                binding instanceof Prepared(ClusterIdentity proposal, _)
-                    ? new Prepared(proposal, WitnessLocation.storedIn(folder))
+                binding instanceof Prepared(ClusterIdentity proposal, _, _)
+                    ? new Prepared(proposal, WitnessLocation.storedIn(folder), keys)
                     : binding);
   }
 
@@ -261,7 +262,7 @@ public final class ClusterBootstrap {
           new ClusterIdQuery.Answer(
               id,
               config.layout() + own.suffix(),
-              own instanceof Prepared founder ? founder.witness() : ""));
+              own instanceof Prepared founder ? founder.details() : ""));
     } catch (IOException failure) {
       throw StoreNode.cannotListen("peers", peer, failure);
     }

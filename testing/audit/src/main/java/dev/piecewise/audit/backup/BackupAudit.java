@@ -1,0 +1,123 @@
+package dev.piecewise.audit.backup;
+
+import static dev.piecewise.audit.history.Violation.Kind.UNAVAILABLE;
+import static dev.piecewise.audit.history.Violation.Kind.WRONG_BACKUP;
+
+import dev.piecewise.audit.faults.FileCorruptor;
+import dev.piecewise.audit.history.Violation;
+import dev.piecewise.audit.operator.FatalViolation;
+import dev.piecewise.audit.operator.Operator;
+import dev.piecewise.audit.operator.Shell;
+import dev.piecewise.audit.operator.Subcommands;
+import dev.piecewise.store.client.RetryingClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Takes one backup after another while {@link Payments} go on. Later it restores each to a cluster
+ * of one node, and compares that with what the clients were told.
+ */
+public final class BackupAudit implements AutoCloseable {
+  /** Low, so that a backup lasts through several faults. */
+  private static final int KEYS_A_SECOND = 5_000;
+
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+
+  private record Taken(Path folder, long beganNanos, long endedNanos) {}
+
+  private final Operator operator;
+  private final Path folder;
+  private final Consumer<String> progress;
+  private final Payments payments;
+  private final List<Taken> backups = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+
+  /** Begins at once. It keeps the backups, and their clusters, in the given folder. */
+  public BackupAudit(
+      Operator operator, List<InetSocketAddress> nodes, Path folder, long seed, Consumer<String> progress) {
+    this.operator = operator;
+    this.folder = folder;
+    this.progress = progress;
+    payments = new Payments(nodes, seed);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> take("--rate=" + KEYS_A_SECOND), PAUSE.toMillis(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  public int taken() {
+    return backups.size();
+  }
+
+  /**
+   * Judges every backup, once this is closed and the cluster has healed. A backup may fail while
+   * faults last, so it first takes one more, which must not. A wrong one is left in its folder.
+   */
+  public List<Violation> judge() throws IOException {
+    Subcommands.Outcome last = take("--timeout=" + operator.recovery().toSeconds() + "s");
+    if (!last.succeeded()) {
+      throw new FatalViolation(UNAVAILABLE, "with no fault in force, " + last.lastWords());
+    }
+    var violations = new ArrayList<Violation>();
+    for (Taken backup : backups) {
+      Optional<String> fault = faultOf(backup);
+      if (fault.isPresent()) {
+        violations.add(new Violation(WRONG_BACKUP, "in " + backup.folder() + ", " + fault.get()));
+      } else {
+        FileCorruptor.erase(backup.folder());
+      }
+    }
+    progress.accept("Restored %d backups: %d were wrong.".formatted(taken(), violations.size()));
+    return violations;
+  }
+
+  private Subcommands.Outcome take(String flag) {
+    Path to = folder.resolve("backup-" + backups.size());
+    long began = System.nanoTime();
+    Subcommands.Outcome outcome = operator.run(List.of("backup", "--to=" + to, flag));
+    if (outcome.succeeded()) {
+      backups.add(new Taken(to, began, System.nanoTime()));
+    }
+    progress.accept(outcome.succeeded() ? outcome.out().strip() : outcome.lastWords());
+    return outcome;
+  }
+
+  private Optional<String> faultOf(Taken backup) throws IOException {
+    Path dir = folder.resolve("restored");
+    var there = new Operator(operator.verbs(), List.of("--dir=" + dir), operator.recovery());
+    String port = "--port=" + operator.verbs().freePort();
+    Subcommands.Outcome restore =
+        there.run(List.of("restore", "--from=" + backup.folder(), "--nodes=1", "--shards=3", port));
+    if (!restore.succeeded()) {
+      return Optional.of("restore failed: " + restore.lastWords());
+    }
+    try {
+      var up = new ArrayList<>(operator.verbs().launcher());
+      up.addAll(List.of("up", "--dir=" + dir));
+      Shell.run(up.toArray(String[]::new));
+      List<InetSocketAddress> node = List.of(there.status().nodes().getFirst().clientAddress());
+      try (var client = new RetryingClient(node, 0, operator.recovery())) {
+        return payments.faultOf(client, backup.beganNanos(), backup.endedNanos());
+      }
+    } finally {
+      there.run(List.of("down"));
+      FileCorruptor.erase(dir);
+    }
+  }
+
+  /** Lets the backup that is under way end, and stops the clients. It may be called again. */
+  @Override
+  public void close() {
+    thread.close();
+    payments.close();
+  }
+}
