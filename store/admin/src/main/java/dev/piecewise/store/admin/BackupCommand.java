@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.backup.Backup;
@@ -41,6 +43,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   private record Summary(
       String folder, long keys, long ids, long bytes, String began, String ended, String cursor) {}
+
+  private final AtomicReference<String> news = new AtomicReference<>("Waiting for every shard.");
 
   @Spec private CommandSpec spec;
 
@@ -86,6 +90,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     try (var _ = new InterruptOnShutdown();
         var writer = occupy();
+        var _ = new Progress(spec.commandLine().getErr(), () -> Optional.of(news.get()));
         var router = new BackupRouter(cluster, secret, rate)) {
       print(copy(cluster.atlas().config(), router, writer));
       return Exit.HELD;
@@ -121,13 +126,12 @@ public final class BackupCommand implements Callable<Integer> {
   private BackupFolder tryToCopy(ClusterConfig config, BackupRouter router, BackupWriter writer)
       throws IOException, InterruptedException {
     Instant began = Instant.now();
-    PrintWriter progress = spec.commandLine().getErr();
     List<Integer> firstSlots =
         router.topology().shards().stream().map(TopologyReport.Shard::first).toList();
     BackupSpool spool = writer.newSpool(firstSlots);
-    BackupProtocol done = new BackupRun(router, firstSlots, rate, timeout, progress).copyTo(spool);
+    BackupProtocol done = new BackupRun(router, firstSlots, rate, timeout, news::set).copyTo(spool);
     Instant ended = Instant.now();
-    progress.println("The cluster has been read. Writing the files.");
+    news.set("The cluster has been read. Writing the files.");
     return writer.finish(
         new BackupManifest(
             config.identity(),

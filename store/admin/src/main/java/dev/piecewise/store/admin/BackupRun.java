@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.function.Consumer;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.backup.BackupProtocol;
@@ -23,7 +24,6 @@ final class BackupRun {
   private static final Duration LEASE = Duration.ofMinutes(1);
 
   private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
-  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
   private static final Duration UNSUBSCRIBE_LIMIT = Duration.ofSeconds(3);
 
   /** A shard commits nothing while it reads a page, so pages are small. */
@@ -37,7 +37,7 @@ final class BackupRun {
   private final BackupRouter router;
   private final BackupProtocol protocol;
   private final Duration timeout;
-  private final PrintWriter progress;
+  private final Consumer<String> progress;
   private long rowsCopied;
   private long cursorsCopied;
 
@@ -46,7 +46,7 @@ final class BackupRun {
       List<Integer> firstSlots,
       int rowsPerSecond,
       Duration timeout,
-      PrintWriter progress) {
+      Consumer<String> progress) {
     this.router = router;
     this.timeout = timeout;
     this.progress = progress;
@@ -63,20 +63,12 @@ final class BackupRun {
     try {
       var exchanges = new ExecutorCompletionService<Exchange>(threads);
       long lastSent = 0;
-      long reportedAt = System.nanoTime();
       while (protocol.phase() != BackupProtocol.Phase.DONE) {
         for (Call call : protocol.callsAfter(lastSent)) {
           lastSent = call.number();
           var _ = exchanges.submit(() -> exchange(call));
         }
-        Future<Exchange> done = exchanges.poll(1, TimeUnit.SECONDS);
-        if (done != null) {
-          accept(done.get(), sink);
-        }
-        if (System.nanoTime() - reportedAt > PROGRESS_PERIOD.toNanos()) {
-          reportedAt = System.nanoTime();
-          reportProgress();
-        }
+        accept(exchanges.take().get(), sink);
       }
       return protocol;
     } catch (ExecutionException failure) {
@@ -108,15 +100,14 @@ final class BackupRun {
         && exchange.reply().answer() instanceof Backup.Page page) {
       rowsCopied += page.rows().size();
       cursorsCopied += page.next() - read.cursor();
+      reportProgress();
     }
     protocol.accept(exchange.reply(), sink);
   }
 
   private void reportProgress() {
-    progress.printf(
-        "Copied %,d keys and ids: about %d%%.%n",
-        rowsCopied, 100 * cursorsCopied / (Backup.Section.values().length * ScanCursors.END));
-    progress.flush();
+    progress.accept("Copied %,d keys and ids: about %d%%.".formatted(
+        rowsCopied, 100 * cursorsCopied / (Backup.Section.values().length * ScanCursors.END)));
   }
 
   /** A shard that misses this stops when the lease ends. */

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.Optional;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.backup.BackupManifest;
@@ -30,11 +31,16 @@ public final class RestoreCommand implements Callable<Integer> {
     if (where.dir == null) {
       throw new Exit(Exit.BAD_INPUT, "name the new cluster's folder with --dir.");
     }
-    BackupFolder backup = from.verified();
+    BackupFolder backup;
+    try (var _ = progress("Checking the backup.")) {
+      backup = from.verified();
+    }
     BackupManifest manifest = backup.manifest();
     shape.defaultTo(manifest);
-    spec.commandLine().getErr().println("The backup is intact.");
-    LocalCluster cluster = LocalCluster.restore(where.folder(), shape, new BackupKeys(backup));
+    LocalCluster cluster;
+    try (var _ = progress("Writing the shards' tables.")) {
+      cluster = LocalCluster.restore(where.folder(), shape, new BackupKeys(backup));
+    }
     spec.commandLine()
         .getOut()
         .printf(
@@ -47,5 +53,9 @@ public final class RestoreCommand implements Callable<Integer> {
             cluster.config().ids().size(),
             cluster.folder().path());
     return Exit.HELD;
+  }
+
+  private Progress progress(String news) {
+    return new Progress(spec.commandLine().getErr(), () -> Optional.of(news));
   }
 }

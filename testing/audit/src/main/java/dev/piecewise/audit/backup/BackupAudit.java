@@ -104,10 +104,8 @@ public final class BackupAudit implements AutoCloseable {
       var up = new ArrayList<>(operator.verbs().launcher());
       up.addAll(List.of("up", "--dir=" + dir));
       Shell.run(up.toArray(String[]::new));
-      List<InetSocketAddress> node = List.of(there.status().nodes().getFirst().clientAddress());
-      try (var client = new RetryingClient(node, 0, operator.recovery())) {
-        return payments.faultOf(client, backup.beganNanos(), backup.endedNanos());
-      }
+      InetSocketAddress node = there.status().nodes().getFirst().clientAddress();
+      return payments.faultOf(node, backup.beganNanos(), backup.endedNanos());
     } finally {
       there.run(List.of("down"));
       FileCorruptor.erase(dir);

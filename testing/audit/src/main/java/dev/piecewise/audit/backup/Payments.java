@@ -1,5 +1,9 @@
 package dev.piecewise.audit.backup;
 
+import java.util.HashMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.client.RetryingClient;
 import java.io.IOException;
@@ -25,6 +29,8 @@ public final class Payments implements AutoCloseable {
   private static final int CLIENTS = 6;
   private static final int FLOOR = -20;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration READING_PATIENCE = Duration.ofMinutes(1);
+  private static final int READS_AT_ONCE = 100;
   private static final Duration PAUSE = Duration.ofMillis(5);
   private static final Reply COMMITTED = new Reply.Status("COMMITTED");
   private static final Reply UNKNOWN = new Reply.Status("UNKNOWN");
@@ -57,23 +63,25 @@ public final class Payments implements AutoCloseable {
    *
    * @param beganNanos when the backup began, by {@link System#nanoTime}
    */
-  public Optional<String> faultOf(RetryingClient restored, long beganNanos, long endedNanos)
+  public Optional<String> faultOf(InetSocketAddress restored, long beganNanos, long endedNanos)
       throws IOException {
+    List<Payment> sent = history.keySet().stream().filter(it -> it.sentNanos() - endedNanos < 0).toList();
+    var reads = new ArrayList<List<String>>();
+    sent.forEach(it -> reads.add(List.of("TXN.STATUS", it.id())));
+    sent.forEach(it -> reads.add(List.of("GET", receiptOf(it))));
+    IntStream.range(0, ACCOUNTS).forEach(account -> reads.add(List.of("GET", keyOf(account))));
+    Map<List<String>, Reply> replies = readAll(restored, reads);
     var balances = new long[ACCOUNTS];
-    for (var entry : history.entrySet()) {
-      Payment payment = entry.getKey();
-      if (payment.sentNanos() - endedNanos > 0) {
-        continue;
-      }
-      Reply outcome = restored.call(List.of("TXN.STATUS", payment.id()));
-      Answer answer = entry.getValue().orElse(null);
+    for (Payment payment : sent) {
+      Reply outcome = replies.get(List.of("TXN.STATUS", payment.id()));
+      Answer answer = history.get(payment).orElse(null);
       if (answer != null
           && !answer.reply().equals(outcome)
           && (!outcome.equals(UNKNOWN) || answer.nanos() - beganNanos < 0)) {
         return Optional.of(
             "%s was answered %s, but is %s".formatted(payment.id(), answer.reply(), outcome));
       }
-      Reply receipt = restored.call(List.of("GET", receiptOf(payment)));
+      Reply receipt = replies.get(List.of("GET", receiptOf(payment)));
       if (outcome.equals(COMMITTED) != receipt instanceof Reply.Bulk) {
         return Optional.of("%s is %s, but its receipt is %s".formatted(payment.id(), outcome, receipt));
       }
@@ -83,7 +91,7 @@ public final class Payments implements AutoCloseable {
       }
     }
     for (int account = 0; account < ACCOUNTS; account++) {
-      Reply value = restored.call(List.of("GET", keyOf(account)));
+      Reply value = replies.get(List.of("GET", keyOf(account)));
       long balance = value instanceof Reply.Bulk(String text) ? Long.parseLong(text) : 0;
       if (balance != balances[account] || balance < FLOOR) {
         return Optional.of(
@@ -92,6 +100,24 @@ public final class Payments implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  private static Map<List<String>, Reply> readAll(InetSocketAddress node, List<List<String>> reads)
+      throws IOException {
+    var replies = new HashMap<List<String>, Reply>();
+    try (var pipeline = new Client(node, READING_PATIENCE);
+        var retrying = new RetryingClient(List.of(node), 0, READING_PATIENCE)) {
+      for (var batch : reads.stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList()) {
+        for (List<String> read : batch) {
+          pipeline.send(read);
+        }
+        for (List<String> read : batch) {
+          Reply reply = pipeline.receive();
+          replies.put(read, reply.asksAgain() ? retrying.call(read) : reply);
+        }
+      }
+    }
+    return replies;
   }
 
   private Void keepPaying(RetryingClient client, Random random)

@@ -128,9 +128,8 @@ class OnlineBackupTest {
       long ended = System.nanoTime();
 
       Verb.run("restore", "--from", to, "--dir", dir.resolve("new"), "--nodes", 1).succeeds();
-      try (var restored = TestCluster.resume(dir.resolve("new"));
-          var client = clientOf(restored)) {
-        assertThat(payments.faultOf(client, began, ended)).isEmpty();
+      try (var restored = TestCluster.resume(dir.resolve("new"))) {
+        assertThat(payments.faultOf(restored.forClients().nodes().getFirst(), began, ended)).isEmpty();
       }
     }
     live.awaitHealthy();
