@@ -1,8 +1,5 @@
 package dev.piecewise.cli;
 
-import dev.piecewise.store.admin.BackupCommand;
-import dev.piecewise.store.admin.RestoreCommand;
-import dev.piecewise.store.admin.ExportCommand;
 import dev.piecewise.checker.plant.BadPatch;
 import dev.piecewise.cli.audit.AuditCommand;
 import dev.piecewise.cli.bench.BenchCommand;
@@ -15,16 +12,19 @@ import dev.piecewise.cli.conform.BenchRecordingCommand;
 import dev.piecewise.cli.conform.ConformCommand;
 import dev.piecewise.cli.view.ViewCommand;
 import dev.piecewise.store.admin.AddCommand;
+import dev.piecewise.store.admin.BackupCommand;
 import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.DownCommand;
 import dev.piecewise.store.admin.DrainCommand;
 import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.ExportCommand;
 import dev.piecewise.store.admin.HotKeysCommand;
 import dev.piecewise.store.admin.LocateCommand;
 import dev.piecewise.store.admin.MoveCommand;
 import dev.piecewise.store.admin.NodeCommand;
 import dev.piecewise.store.admin.RecoverCommand;
 import dev.piecewise.store.admin.RemoveCommand;
+import dev.piecewise.store.admin.RestoreCommand;
 import dev.piecewise.store.admin.ResumeCommand;
 import dev.piecewise.store.admin.SplitCommand;
 import dev.piecewise.store.admin.StartCommand;

@@ -1,8 +1,8 @@
 package dev.piecewise.cli.audit;
 
-import dev.piecewise.store.admin.Ports;
 import dev.piecewise.audit.operator.Subcommands;
 import dev.piecewise.cli.Piecewise;
+import dev.piecewise.store.admin.Ports;
 import dev.piecewise.store.admin.SecretFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,7 +3,6 @@ package dev.piecewise.runtime.disk;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import java.util.function.Consumer;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;

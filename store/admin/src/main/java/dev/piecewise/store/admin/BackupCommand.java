@@ -1,7 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.backup.Backup;
@@ -11,18 +9,18 @@ import dev.piecewise.store.server.backup.BackupProtocol;
 import dev.piecewise.store.server.backup.BackupSpool;
 import dev.piecewise.store.server.backup.BackupWriter;
 import dev.piecewise.store.server.backup.SubscriptionLost;
-import dev.piecewise.store.server.node.BackupRelay;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.TopologyReport;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -64,7 +64,8 @@ final class BackupRouter implements AutoCloseable {
                   known.config().node(replica.node()).client(),
                   address -> new BackupConnections(address, secret, rowsPerSecond))
               .ask(
-                  BackupRelay.command(replica.shard(), subscriber, subscriber + number, slot, query),
+                  BackupRelay.command(
+                      replica.shard(), subscriber, subscriber + number, slot, query),
                   query);
       if (reply.isPresent()) {
         leaders.put(replica.shard(), replica.node());

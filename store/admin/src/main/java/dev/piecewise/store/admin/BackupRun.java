@@ -1,12 +1,10 @@
 package dev.piecewise.store.admin;
 
-import java.util.function.Consumer;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.backup.BackupProtocol;
 import dev.piecewise.store.server.backup.BackupProtocol.Call;
 import dev.piecewise.store.server.backup.BackupSink;
-import java.io.PrintWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +13,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Drives one {@link BackupProtocol} to its end, with a virtual thread for each call. */
 final class BackupRun {
@@ -106,8 +104,11 @@ final class BackupRun {
   }
 
   private void reportProgress() {
-    progress.accept("Copied %,d keys and ids: about %d%%.".formatted(
-        rowsCopied, 100 * cursorsCopied / (Backup.Section.values().length * ScanCursors.END)));
+    progress.accept(
+        "Copied %,d keys and ids: about %d%%."
+            .formatted(
+                rowsCopied,
+                100 * cursorsCopied / (Backup.Section.values().length * ScanCursors.END)));
   }
 
   /** A shard that misses this stops when the lease ends. */

@@ -58,7 +58,8 @@ public final class ExportCommand implements Callable<Integer> {
             });
       }
     } catch (IOException | UncheckedIOException failure) {
-      throw new Exit(Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
+      throw new Exit(
+          Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
     }
     return Exit.HELD;
   }

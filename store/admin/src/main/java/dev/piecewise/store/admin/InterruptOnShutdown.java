@@ -3,7 +3,9 @@ package dev.piecewise.store.admin;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** While it is open, Ctrl-C and SIGTERM interrupt the thread that opened it, and let it clean up. */
+/**
+ * While it is open, Ctrl-C and SIGTERM interrupt the thread that opened it, and let it clean up.
+ */
 final class InterruptOnShutdown implements AutoCloseable {
   private static final int GRACE_SECONDS = 10;
 

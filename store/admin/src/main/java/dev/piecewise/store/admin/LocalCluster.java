@@ -95,7 +95,8 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       }
       ClusterConfig fresh = shape.applyTo(Optional.empty());
       var cluster =
-          new LocalCluster(folder, fresh.named(ClusterFolder.RESTORED + fresh.name()), Tenure.UNTIL_STOPPED);
+          new LocalCluster(
+              folder, fresh.named(ClusterFolder.RESTORED + fresh.name()), Tenure.UNTIL_STOPPED);
       cluster.provideSecret();
       folder.found(cluster.config, Optional.of(backup));
       return cluster;

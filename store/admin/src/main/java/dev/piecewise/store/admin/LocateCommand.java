@@ -1,11 +1,7 @@
 package dev.piecewise.store.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.server.node.Json;
-import java.nio.charset.Charset;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,13 +1,13 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.backup.BackupFolder;
-import dev.piecewise.store.server.node.BackupKeys;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
 import dev.piecewise.store.admin.http.HttpEndpoints;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.BackupKeys;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterBootstrap;
 import dev.piecewise.store.server.node.ClusterConfig;
@@ -79,7 +79,8 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--restore",
       paramLabel = "FOLDER",
-      description = "With --found: the backup that the new cluster begins with, the same for all founders.")
+      description =
+          "With --found: the backup that the new cluster begins with, the same for all founders.")
   private Path restore;
 
   @Option(
@@ -202,7 +203,8 @@ public final class NodeCommand implements Callable<Integer> {
     }
     if (found) {
       String location = prepareWitness(config);
-      try (BulkLoader bulkLoader = keysFor(config, backup).map(keys -> pack(config, id, keys)).orElse(null)) {
+      try (BulkLoader bulkLoader =
+          keysFor(config, backup).map(keys -> pack(config, id, keys)).orElse(null)) {
         StoreNode.found(config, id, data, location, Optional.ofNullable(bulkLoader));
       }
       out.printf("Founded node %d of %s in %s.%n", id, config.name(), data);

@@ -1,11 +1,11 @@
 package dev.piecewise.store.admin;
 
-import java.util.Optional;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.backup.BackupManifest;
 import dev.piecewise.store.server.node.BackupKeys;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

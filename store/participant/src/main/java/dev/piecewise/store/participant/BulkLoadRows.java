@@ -1,11 +1,11 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.shard.RecordedOutcome;
-import dev.piecewise.store.contracts.ops.TransactionIds;
-import java.util.Optional;
-import java.util.List;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.ops.VersionedValue;
+import dev.piecewise.store.contracts.shard.RecordedOutcome;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** The rows of a shard that is founded with keys: those that setting each once would leave. */
@@ -28,7 +28,8 @@ public final class BulkLoadRows {
   public static void ofId(Bytes id, RecordedOutcome outcome, BiConsumer<Bytes, ShardRow> rows) {
     rows.accept(
         RowKeys.id(id),
-        new ShardRow.OutcomeRecord(outcome, 0, Optional.empty(), List.of(), !TransactionIds.isDated(id)));
+        new ShardRow.OutcomeRecord(
+            outcome, 0, Optional.empty(), List.of(), !TransactionIds.isDated(id)));
   }
 
   /** For the shard as a whole. */

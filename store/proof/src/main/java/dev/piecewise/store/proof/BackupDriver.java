@@ -154,7 +154,8 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
       List<Backup.Page> chain =
           pages.stream().filter(it -> it.of().equals(range)).map(PlacedPage::page).toList();
       var merger =
-          new PageMerger(chain.iterator(), (name, content) -> entries.add(new Entry(name, content)));
+          new PageMerger(
+              chain.iterator(), (name, content) -> entries.add(new Entry(name, content)));
       changes.stream()
           .filter(it -> it.section() == range.section())
           .filter(it -> it.cursor() >= ScanCursors.startOf(range.firstSlot()))

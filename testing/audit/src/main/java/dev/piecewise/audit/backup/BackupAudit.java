@@ -9,7 +9,6 @@ import dev.piecewise.audit.operator.FatalViolation;
 import dev.piecewise.audit.operator.Operator;
 import dev.piecewise.audit.operator.Shell;
 import dev.piecewise.audit.operator.Subcommands;
-import dev.piecewise.store.client.RetryingClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -44,14 +43,21 @@ public final class BackupAudit implements AutoCloseable {
 
   /** Begins at once. It keeps the backups, and their clusters, in the given folder. */
   public BackupAudit(
-      Operator operator, List<InetSocketAddress> nodes, Path folder, long seed, Consumer<String> progress) {
+      Operator operator,
+      List<InetSocketAddress> nodes,
+      Path folder,
+      long seed,
+      Consumer<String> progress) {
     this.operator = operator;
     this.folder = folder;
     this.progress = progress;
     payments = new Payments(nodes, seed);
     var _ =
         thread.scheduleWithFixedDelay(
-            () -> take("--rate=" + KEYS_A_SECOND), PAUSE.toMillis(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+            () -> take("--rate=" + KEYS_A_SECOND),
+            PAUSE.toMillis(),
+            PAUSE.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   public int taken() {

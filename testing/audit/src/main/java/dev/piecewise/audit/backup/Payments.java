@@ -1,8 +1,5 @@
 package dev.piecewise.audit.backup;
 
-import java.util.HashMap;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.client.RetryingClient;
@@ -10,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Clients who move money among a few accounts, often in vain, and a judge of any copy of their
@@ -65,7 +65,8 @@ public final class Payments implements AutoCloseable {
    */
   public Optional<String> faultOf(InetSocketAddress restored, long beganNanos, long endedNanos)
       throws IOException {
-    List<Payment> sent = history.keySet().stream().filter(it -> it.sentNanos() - endedNanos < 0).toList();
+    List<Payment> sent =
+        history.keySet().stream().filter(it -> it.sentNanos() - endedNanos < 0).toList();
     var reads = new ArrayList<List<String>>();
     sent.forEach(it -> reads.add(List.of("TXN.STATUS", it.id())));
     sent.forEach(it -> reads.add(List.of("GET", receiptOf(it))));
@@ -83,7 +84,8 @@ public final class Payments implements AutoCloseable {
       }
       Reply receipt = replies.get(List.of("GET", receiptOf(payment)));
       if (outcome.equals(COMMITTED) != receipt instanceof Reply.Bulk) {
-        return Optional.of("%s is %s, but its receipt is %s".formatted(payment.id(), outcome, receipt));
+        return Optional.of(
+            "%s is %s, but its receipt is %s".formatted(payment.id(), outcome, receipt));
       }
       if (outcome.equals(COMMITTED)) {
         balances[payment.from()] -= payment.amount();
@@ -139,7 +141,14 @@ public final class Payments implements AutoCloseable {
   private Optional<Answer> pay(Payment it, RetryingClient client) {
     String command =
         "TXN %s ADDMIN %s %s %s ADD %s %s SET %s paid"
-            .formatted(it.id(), keyOf(it.from()), -it.amount(), FLOOR, keyOf(it.to()), it.amount(), receiptOf(it));
+            .formatted(
+                it.id(),
+                keyOf(it.from()),
+                -it.amount(),
+                FLOOR,
+                keyOf(it.to()),
+                it.amount(),
+                receiptOf(it));
     try {
       return Optional.of(new Answer(client.call(List.of(command.split(" "))), System.nanoTime()));
     } catch (IOException _) {

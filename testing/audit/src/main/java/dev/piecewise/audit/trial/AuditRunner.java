@@ -3,8 +3,8 @@ package dev.piecewise.audit.trial;
 import static dev.piecewise.audit.history.Violation.Kind.UNAVAILABLE;
 import static dev.piecewise.audit.history.Violation.Kind.WRONG_LEDGER;
 
-import dev.piecewise.audit.backup.BackupAudit;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.piecewise.audit.backup.BackupAudit;
 import dev.piecewise.audit.faults.Event;
 import dev.piecewise.audit.faults.Fault;
 import dev.piecewise.audit.faults.Nemesis;
@@ -101,7 +101,11 @@ public final class AuditRunner {
       nemesis.prepareBeforeLoad(kinds);
       Verdict verdict = null;
       try (var workload = new Workload(nodes.clients(), clock, history, operator.recovery());
-          BackupAudit backups = plan.backsUp() ? new BackupAudit(operator, cluster.nodes(), runFolder.backups(), plan.seed(), progress) : null) {
+          BackupAudit backups =
+              plan.backsUp()
+                  ? new BackupAudit(
+                      operator, cluster.nodes(), runFolder.backups(), plan.seed(), progress)
+                  : null) {
         try (Load load =
             ledger.offer(Traffic.endless(plan.rate(), plan.warmUp()), this::noteWait)) {
           workload.start(plan.seed(), plan.crowds());

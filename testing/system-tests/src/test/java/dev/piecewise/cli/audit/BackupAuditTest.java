@@ -17,7 +17,8 @@ class BackupAuditTest {
   @Test
   void backupsTakenUnderLoadAndFaultsRestoreToWhatClientsWereTold() throws Exception {
     String faults = "--faults=kill,kill-all,pause,killed-split,killed-move";
-    Verb audit = Verb.run("audit", "--backups", faults, "--seed=1", "--time=15s", "--out=" + dir, "--json");
+    Verb audit =
+        Verb.run("audit", "--backups", faults, "--seed=1", "--time=15s", "--out=" + dir, "--json");
     System.out.println(audit.err());
 
     assertThat(audit.out()).as(audit.err()).contains("violations");

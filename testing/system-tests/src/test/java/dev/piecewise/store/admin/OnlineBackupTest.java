@@ -44,7 +44,9 @@ class OnlineBackupTest {
     var commands = new StringBuilder("SET \"bin\\xff\" \"\\x00\\xfe\"\nSET empty \"\"\n");
     IntStream.range(0, ACCOUNTS).forEach(it -> commands.append("SET acct:" + it + " 100\n"));
     Path file = Files.writeString(shared.resolve("keys"), commands);
-    live = TestCluster.start(shared.resolve("live"), 3, 2, "--retention=" + RETENTION_SECONDS, "--load=" + file);
+    live =
+        TestCluster.start(
+            shared.resolve("live"), 3, 2, "--retention=" + RETENTION_SECONDS, "--load=" + file);
     try (var client = clientOf(live)) {
       call(client, "TXN paid ADDMIN acct:0 -30 0 ADD acct:1 30 SET text grüß\"\n😀");
       call(client, "TXN declined ADDMIN acct:0 -71 0 ADD acct:1 71");
@@ -129,7 +131,8 @@ class OnlineBackupTest {
 
       Verb.run("restore", "--from", to, "--dir", dir.resolve("new"), "--nodes", 1).succeeds();
       try (var restored = TestCluster.resume(dir.resolve("new"))) {
-        assertThat(payments.faultOf(restored.forClients().nodes().getFirst(), began, ended)).isEmpty();
+        assertThat(payments.faultOf(restored.forClients().nodes().getFirst(), began, ended))
+            .isEmpty();
       }
     }
     live.awaitHealthy();
@@ -144,7 +147,8 @@ class OnlineBackupTest {
             "{\"key\":\"empty\",\"value\":\"\"}",
             "{\"key\":\"text\",\"value\":\"grüß\\\"\\n😀\"}",
             "{\"key\":\"Ymlu/w==\",\"key_encoding\":\"base64\",\"value\":\"AP4=\",\"value_encoding\":\"base64\"}");
-    assertThat(export("acct:*").stream().mapToInt(it -> Integer.parseInt(it.split("\"", -1)[7])).sum())
+    assertThat(
+            export("acct:*").stream().mapToInt(it -> Integer.parseInt(it.split("\"", -1)[7])).sum())
         .isEqualTo(100 * ACCOUNTS);
   }
 
@@ -214,13 +218,23 @@ class OnlineBackupTest {
     }
     Path other = dir.resolve("secret");
     new SecretFile(other).draw();
-    live.run("backup", "--to", dir.resolve("b"), "--secret-file", other).isRefused("another secret");
+    live.run("backup", "--to", dir.resolve("b"), "--secret-file", other)
+        .isRefused("another secret");
     assertThat(dir.resolve("b")).isEmptyDirectory();
   }
 
   private Verb found(Path from) {
     Object[] cluster = {"--cluster=books", "--shards=2", "--member=127.0.0.1:1,127.0.0.1:2"};
-    return Verb.run("node", "--found", "--witness=none", "--id=0", "--data", dir.resolve("node"), cluster, "--restore", from);
+    return Verb.run(
+        "node",
+        "--found",
+        "--witness=none",
+        "--id=0",
+        "--data",
+        dir.resolve("node"),
+        cluster,
+        "--restore",
+        from);
   }
 
   private static List<String> export(String pattern) throws Exception {

@@ -61,8 +61,7 @@ public final class BackupSpool implements BackupSink {
   private final RowSorter.Chute chute;
   private long changes;
 
-  BackupSpool(Path scratch, Path data, Collection<Integer> firstSlots)
-      throws IOException {
+  BackupSpool(Path scratch, Path data, Collection<Integer> firstSlots) throws IOException {
     this.scratch = scratch;
     this.data = data;
     var firsts = new TreeSet<>(firstSlots);
@@ -91,7 +90,8 @@ public final class BackupSpool implements BackupSink {
     for (RowChange change : RowChange.of(sequence, part)) {
       var order = ByteBuffer.allocate(3 * Long.BYTES);
       order.putLong(change.cursor()).putLong(sequence).putLong(changes++);
-      int bin = partAt(change.section(), ScanCursors.slotOf(change.cursor())).binOf(change.cursor());
+      int bin =
+          partAt(change.section(), ScanCursors.slotOf(change.cursor())).binOf(change.cursor());
       chute.add(bin, Bytes.wrap(order.array()), change);
     }
   }

@@ -3,7 +3,6 @@ package dev.piecewise.store.server.backup;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +14,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 
-/** Holds the folder of a backup that is being taken. If that is not finished, closing empties it. */
+/**
+ * Holds the folder of a backup that is being taken. If that is not finished, closing empties it.
+ */
 public final class BackupWriter implements Closeable {
   /** The scratch folder. It also shows that what lies beside it was left by an earlier try. */
   static final String UNFINISHED = "unfinished-backup";
@@ -86,7 +87,10 @@ public final class BackupWriter implements Closeable {
     List<String> names;
     try (var entries = Files.list(folder)) {
       names =
-          entries.map(it -> it.getFileName().toString()).filter(it -> !it.equals("lost+found")).toList();
+          entries
+              .map(it -> it.getFileName().toString())
+              .filter(it -> !it.equals("lost+found"))
+              .toList();
     }
     if (names.contains(BackupFolder.MANIFEST)) {
       throw new IOException(folder + " holds a backup already, which is never overwritten");

@@ -44,7 +44,8 @@ public final class PageMerger {
     Backup.Row row =
         current.getOrDefault(name, new Backup.Row(cursor, name, page.sequence(), Optional.empty()));
     if (change.sequence() > row.sequence()) {
-      current.put(name, new Backup.Row(cursor, name, row.sequence(), change.applyTo(row.content())));
+      current.put(
+          name, new Backup.Row(cursor, name, row.sequence(), change.applyTo(row.content())));
     }
   }
 

@@ -105,7 +105,9 @@ public final class BackupRelay implements Machine<Backup.Reply> {
     var reply = waiting.computeIfAbsent(request.number(), _ -> new CompletableFuture<>());
     try {
       node.send(replica, request);
-      return reply.completeOnTimeout(Optional.empty(), WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+      return reply
+          .completeOnTimeout(Optional.empty(), WAIT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     } finally {
       waiting.remove(request.number(), reply);
     }

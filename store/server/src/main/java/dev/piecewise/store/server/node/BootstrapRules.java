@@ -135,7 +135,8 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
               .formatted(
                   founders, witnesses.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
     }
-    List<String> keys = founders.stream().map(node -> ((Prepared) answers.get(node)).keys()).toList();
+    List<String> keys =
+        founders.stream().map(node -> ((Prepared) answers.get(node)).keys()).toList();
     if (keys.stream().distinct().count() > 1) {
       return new Undecided(
           ("the founders %s were prepared from different backups, %s. Erase their folders, and run"

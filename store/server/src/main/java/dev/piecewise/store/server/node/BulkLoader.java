@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.ops.TransactionIds;
-import java.util.Arrays;
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.disk.RowSorter;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.ops.TransactionIds;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.participant.BulkLoadRows;
 import dev.piecewise.store.participant.RowKeys;
@@ -21,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +127,8 @@ public final class BulkLoader implements AutoCloseable {
     var keys = new AtomicLongArray(config.shards());
     var undatedIds = new AtomicLongArray(config.shards());
     inParallel(
-        IntStream.range(0, source.parts()).filter(part -> isWanted(source.slotsOf(part), shardOfSlot)),
+        IntStream.range(0, source.parts())
+            .filter(part -> isWanted(source.slotsOf(part), shardOfSlot)),
         part -> {
           var counts = new long[config.shards()];
           try (var chute = sorter.newChute()) {
@@ -147,7 +148,8 @@ public final class BulkLoader implements AutoCloseable {
                   int shard = shardOfSlot[Slots.of(id)];
                   if (shard != UNWANTED) {
                     undatedIds.addAndGet(shard, TransactionIds.isDated(id) ? 0 : 1);
-                    BulkLoadRows.ofId(id, outcome, (row, shardRow) -> chute.add(shard, row, shardRow));
+                    BulkLoadRows.ofId(
+                        id, outcome, (row, shardRow) -> chute.add(shard, row, shardRow));
                   }
                 });
           }
@@ -157,7 +159,11 @@ public final class BulkLoader implements AutoCloseable {
         IntStream.of(IntStream.of(shardOfSlot).filter(it -> it != UNWANTED).distinct().toArray()),
         shard -> {
           try (var chute = sorter.newChute()) {
-            BulkLoadRows.ofShard(keys.get(shard), undatedIds.get(shard), source.expiredBelowMillis(map.slotsOf(shard).getFirst()), (row, shardRow) -> chute.add(shard, row, shardRow));
+            BulkLoadRows.ofShard(
+                keys.get(shard),
+                undatedIds.get(shard),
+                source.expiredBelowMillis(map.slotsOf(shard).getFirst()),
+                (row, shardRow) -> chute.add(shard, row, shardRow));
             chute.add(shard, StoredTable.POSITION_KEY, FIRST_POSITION);
           }
           tables.put(shard, sorter.sort(shard));
@@ -165,7 +171,8 @@ public final class BulkLoader implements AutoCloseable {
   }
 
   private static boolean isWanted(SlotRange slots, int[] shardOfSlot) {
-    return Arrays.stream(shardOfSlot, slots.first(), slots.last() + 1).anyMatch(it -> it != UNWANTED);
+    return Arrays.stream(shardOfSlot, slots.first(), slots.last() + 1)
+        .anyMatch(it -> it != UNWANTED);
   }
 
   /** Returns only when no job runs, even if one has failed: the scratch folder is erased next. */

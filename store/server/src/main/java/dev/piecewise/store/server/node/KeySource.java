@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.shard.RecordedOutcome;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.machine.Bytes;
 import java.io.IOException;
 import java.util.function.BiConsumer;
 

@@ -185,8 +185,8 @@ public final class StoreNode implements AutoCloseable {
             it -> it.onFailure(failed::completeExceptionally))) {
       WitnessLocation.store(folder, witness);
       if (cargo.isPresent()) {
- cargo.get().storeDigest(folder);
-}
+        cargo.get().storeDigest(folder);
+      }
       founder.generations.generation().founded();
       Topology topology = config.foundingChart().withFoundingWitness(witness);
       founder.node.prepare(DirectoryProtocol.HOST.at(id), NodeAgent.foundingRows(topology, id));
