@@ -164,10 +164,13 @@ public final class Payments implements AutoCloseable {
     return payment.id() + ":receipt";
   }
 
-  /** Stops the clients. It may be called again. */
-  @Override
-  public void close() {
+  public void stop() {
     stopped = true;
     clients.close();
+  }
+
+  @Override
+  public void close() {
+    stop();
   }
 }

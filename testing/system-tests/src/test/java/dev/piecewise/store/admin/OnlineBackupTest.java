@@ -124,7 +124,7 @@ class OnlineBackupTest {
       live.kill(0);
       long answered = payments.answered();
       live.await("payments go on", _ -> payments.answered() > answered + 100);
-      payments.close();
+      payments.stop();
       live.start(0);
       run.join().succeeds();
       long ended = System.nanoTime();
