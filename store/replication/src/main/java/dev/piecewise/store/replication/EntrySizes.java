@@ -22,10 +22,15 @@ final class EntrySizes {
 
   private long unfinishedBytes;
 
+  /** The end and the total of the last span. Nearly every question is about entries after it. */
+  private long lastEnd;
+
+  private long lastTotal;
+
   EntrySizes(Disk disk) {
     for (var row : disk.scan(key(0), key(Long.MAX_VALUE), Integer.MAX_VALUE)) {
       long index = row.key().longAt(SPANS.length());
-      totals.put(index, totalAt(index) + (Long) row.value());
+      addSpan(index, (Long) row.value());
     }
   }
 
@@ -55,7 +60,7 @@ final class EntrySizes {
   void append(long index, RaftEntry raftEntry, List<Disk.Change> changes) {
     unfinishedBytes += raftEntry.sizeBytes() - RaftEntry.SMALL_BYTES;
     if (unfinishedBytes >= SPAN_BYTES) {
-      totals.put(index, totalAt(index) + unfinishedBytes);
+      addSpan(index, unfinishedBytes);
       changes.add(new Disk.Put(key(index), unfinishedBytes));
       unfinishedBytes = 0;
     }
@@ -64,6 +69,7 @@ final class EntrySizes {
   void dropAfter(long index, List<Disk.Change> changes) {
     if (totals.higherKey(index) != null) {
       totals.tailMap(index, false).clear();
+      noteLastSpan();
       changes.add(new Disk.DeleteRange(key(index + 1), key(Long.MAX_VALUE)));
     }
   }
@@ -72,6 +78,7 @@ final class EntrySizes {
     if (totals.floorKey(index) != null) {
       forgottenBytes = totalAt(index);
       totals.headMap(index, true).clear();
+      noteLastSpan();
       changes.add(new Disk.DeleteRange(key(0), key(index + 1)));
     }
   }
@@ -80,7 +87,20 @@ final class EntrySizes {
     return new Disk.DeleteRange(key(0), key(Long.MAX_VALUE));
   }
 
+  private void addSpan(long end, long bytes) {
+    totals.put(end, totalAt(end) + bytes);
+    noteLastSpan();
+  }
+
+  private void noteLastSpan() {
+    lastEnd = totals.isEmpty() ? 0 : totals.lastKey();
+    lastTotal = totals.getOrDefault(lastEnd, forgottenBytes);
+  }
+
   private long totalAt(long index) {
+    if (index >= lastEnd) {
+      return lastTotal;
+    }
     var span = totals.floorEntry(index);
     return span == null ? forgottenBytes : span.getValue();
   }

@@ -82,6 +82,7 @@ final class Follower {
       log.restartFrom(base, context.disk());
       verified = Math.max(verified, base.index());
       findFork(recoveryHistory);
+      context.nowHolds(Replication.KEPT_LOG, 0);
       context.mark("snapshot installed");
     }
     if (holds(base.point())) {

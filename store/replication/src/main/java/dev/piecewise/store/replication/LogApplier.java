@@ -34,6 +34,10 @@ final class LogApplier {
   private final Deque<Delivered> untaken = new ArrayDeque<>();
 
   private long untakenBytes;
+
+  /** Whether the node's pool counts any bytes as this replica's. */
+  private boolean holdsMemory;
+
   private long saved;
   private int hint = NOBODY;
   private long reigns;
@@ -86,6 +90,11 @@ final class LogApplier {
 
   boolean hasSaved(long position) {
     return open && saved >= position;
+  }
+
+  /** If so, the log keeps commands that only followers can need. */
+  boolean hasSavedBeyondBase() {
+    return saved > log.base().position();
   }
 
   /** Whether the client and the log together hold every command, with no gap between them. */
@@ -162,7 +171,10 @@ final class LogApplier {
       tell(new Log.Apply(applied, command.value()), context);
     }
     // Less than this may never be reported as taken, and must not keep other replicas waiting.
-    context.nowHolds(Replication.REPLAY_MEMORY, untakenBytes < Log.PACE_BYTES ? 0 : untakenBytes);
+    if (holdsMemory || untakenBytes >= Log.PACE_BYTES) {
+      holdsMemory = untakenBytes >= Log.PACE_BYTES;
+      context.nowHolds(Replication.REPLAY_MEMORY, holdsMemory ? untakenBytes : 0);
+    }
   }
 
   /** The last command may go beyond the limit, or a large one would never be applied. */
@@ -177,8 +189,10 @@ final class LogApplier {
   private boolean nodeHasRoom(Context context) {
     long next = log.indexOf(applied + 1);
     long bytes = log.sizes().between(next - 1, next);
-    if (bytes <= budget.backlogBytes()
-        || context.tryToReserve(Replication.REPLAY_MEMORY, Log.PACE_BYTES)) {
+    if (bytes <= budget.backlogBytes()) {
+      return true;
+    } else if (context.tryToReserve(Replication.REPLAY_MEMORY, Log.PACE_BYTES)) {
+      holdsMemory = true;
       return true;
     }
     context.setTimer(ReplicaTimer.Plain.ROOM_AWAITED, settings.timing().gathering());
@@ -216,6 +230,9 @@ final class LogApplier {
     if (isWorthForgetting(position)) {
       log.forgetUpTo(position, context.disk());
       context.mark("log truncated");
+      if (!hasSavedBeyondBase()) {
+        context.nowHolds(Replication.KEPT_LOG, 0);
+      }
     }
   }
 

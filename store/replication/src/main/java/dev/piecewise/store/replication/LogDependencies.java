@@ -7,20 +7,30 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 
 /**
- * The latest {@link LogDependency} of each shard in a log, stored with the entries that make it.
+ * The latest {@link LogDependency} of each shard in a log.
  *
  * <p>What an overwritten entry cited may be of an abandoned history. Another leader's mark follows
  * any overwriting, so each mark restates all that its log cites.
+ *
+ * <p>A start reads them from the last mark and the commands after it. To bound that, they are also
+ * stored now and then, as a checkpoint under the index of the last command.
  */
 final class LogDependencies {
+  /** Format 7 kept a row for each shard under this prefix too. Those are only ever deleted. */
   private static final Bytes ROWS = Bytes.of("q");
-  private static final Bytes END = Bytes.of("r");
 
-  private final TreeMap<Integer, LogDependency> latest = new TreeMap<>();
+  private static final Bytes CHECKPOINT = Bytes.of("qc");
+  private static final Bytes END = Bytes.of("r");
+  private static final int CHECKPOINT_AFTER_BYTES = 1 << 20;
+
+  private final DependencyTable latest = new DependencyTable();
+
+  /** The size of the commands that a start would have to read. */
+  private long unstoredBytes;
 
   /** The shards that have shown, since it was last in doubt, that they hold their latest. */
   private final TreeSet<Integer> corroborated = new TreeSet<>();
@@ -28,15 +38,22 @@ final class LogDependencies {
   /** Whether the owner knows of all the others. */
   private boolean asked;
 
-  LogDependencies(Disk disk) {
-    for (var row : disk.scan(ROWS, END, Integer.MAX_VALUE)) {
-      var logDependency = (LogDependency) row.value();
-      latest.put(logDependency.shard(), logDependency);
+  /** Reads those of a log that has this last mark, and then commands up to an index. */
+  LogDependencies(RaftEntry.Configuration mark, long last, LongFunction<RaftEntry> commands, Disk disk) {
+    long index = mark.index();
+    List<LogDependency> stored = mark.cited();
+    for (Disk.Row row : disk.scan(checkpointAt(index + 1), END, 1)) {
+      index = row.key().longAt(CHECKPOINT.length());
+      stored = ((List<?>) row.value()).stream().map(it -> (LogDependency) it).toList();
+    }
+    add(stored);
+    while (index < last) {
+      note(commands.apply(++index));
     }
   }
 
   List<LogDependency> all() {
-    return List.copyOf(latest.values());
+    return latest.all();
   }
 
   boolean areCorroborated() {
@@ -44,13 +61,13 @@ final class LogDependencies {
   }
 
   List<LogDependency> uncorroborated() {
-    return latest.values().stream().filter(it -> !corroborated.contains(it.shard())).toList();
+    return all().stream().filter(it -> !corroborated.contains(it.shard())).toList();
   }
 
   /** The shards of those logs that have lost what this one cites. */
   List<Integer> missingFrom(List<LogExtent> ends) {
     return ends.stream()
-        .filter(end -> latest.containsKey(end.shard()) && end.lacks(latest.get(end.shard())))
+        .filter(end -> latest.of(end.shard()).filter(end::lacks).isPresent())
         .map(LogExtent::shard)
         .toList();
   }
@@ -69,35 +86,49 @@ final class LogDependencies {
 
   void corroborate(List<LogDependency> held) {
     held.stream()
-        .filter(it -> it.equals(latest.get(it.shard())))
+        .filter(it -> latest.of(it.shard()).filter(it::equals).isPresent())
         .forEach(it -> corroborated.add(it.shard()));
   }
 
-  void append(RaftEntry raftEntry, List<Disk.Change> changes) {
+  void append(long index, RaftEntry raftEntry, List<Disk.Change> changes) {
+    note(raftEntry);
+    if (unstoredBytes >= CHECKPOINT_AFTER_BYTES) {
+      unstoredBytes = 0;
+      changes.add(erasure());
+      changes.add(new Disk.Put(checkpointAt(index), all()));
+    }
+  }
+
+  /** Belongs in any write that drops the log's last entries. */
+  static Disk.Change erasure() {
+    return new Disk.DeleteRange(ROWS, END);
+  }
+
+  private void note(RaftEntry raftEntry) {
+    unstoredBytes += raftEntry.sizeBytes();
     if (raftEntry instanceof RaftEntry.Command(Log.HasDependencies command)) {
-      add(command.cited(), changes);
-    } else if (raftEntry instanceof RaftEntry.Configuration configuration
-        && !configuration.cited().equals(all())) {
-      clear(changes);
-      add(configuration.cited(), changes);
+      add(command.cited());
+    } else if (raftEntry instanceof RaftEntry.Configuration mark) {
+      unstoredBytes = 0;
+      if (!mark.cited().equals(all())) {
+        latest.clear();
+        corroborated.clear();
+        add(mark.cited());
+      }
     }
   }
 
-  void clear(List<Disk.Change> changes) {
-    if (!latest.isEmpty()) {
-      latest.clear();
-      corroborated.clear();
-      changes.add(new Disk.DeleteRange(ROWS, END));
-    }
-  }
-
-  private void add(List<LogDependency> cited, List<Disk.Change> changes) {
-    for (LogDependency logDependency : cited) {
-      LogDependency later =
-          latest.merge(logDependency.shard(), logDependency, LogDependency::orLater);
-      corroborated.remove(logDependency.shard());
+  private void add(List<LogDependency> cited) {
+    for (int i = 0; i < cited.size(); i++) {
+      latest.merge(cited.get(i));
+      if (!corroborated.isEmpty()) {
+        corroborated.remove(cited.get(i).shard());
+      }
       asked = false;
-      changes.add(new Disk.Put(ROWS.concat(Bytes.ofLong(later.shard())), later));
     }
+  }
+
+  private static Bytes checkpointAt(long index) {
+    return CHECKPOINT.concat(Bytes.ofLong(index));
   }
 }

@@ -1,7 +1,6 @@
 package dev.piecewise.store.replication;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -110,9 +109,20 @@ public record Membership(
       byEveryone = Math.min(byEveryone, value);
       byTrusted[i] = trusted.test(nodes.get(i)) ? value : 0;
     }
-    Arrays.sort(byTrusted);
-    int majority = byTrusted.length / 2 + 1;
-    return Math.max(byEveryone, byTrusted[byTrusted.length - majority]);
+    return Math.max(byEveryone, reachedByMost(byTrusted));
+  }
+
+  /** There are so few that counting is quicker than sorting. */
+  private static long reachedByMost(long[] values) {
+    long highest = 0;
+    for (long value : values) {
+      int reaching = 0;
+      for (long other : values) {
+        reaching += other >= value ? 1 : 0;
+      }
+      highest = 2 * reaching > values.length ? Math.max(highest, value) : highest;
+    }
+    return highest;
   }
 
   @Override

@@ -136,8 +136,11 @@ public sealed interface RaftEntry {
 
     /** Whether a replica has been cleared, and no other has been registered for its node since. */
     boolean trusts(ReplicaIncarnation replicaIncarnation) {
-      return !replicaIncarnation.isSuspect()
-          && replicaIncarnation.epoch() >= epochOf(replicaIncarnation.node());
+      return trusts(replicaIncarnation.node(), replicaIncarnation.epoch());
+    }
+
+    boolean trusts(int node, long epoch) {
+      return epoch != IncarnationRecord.NO_EPOCH && epoch >= epochOf(node);
     }
 
     /** Whether a replica that has just started is not where its node's last one was. */

@@ -125,6 +125,7 @@ public final class Replica implements Machine<Object> {
     log = new StoredLog(place, context.disk());
     self = new ReplicaState(log, group, context);
     client = new LogApplier(settings, log);
+    client.budget().refresh(context);
     election = new Election(settings.timing(), self, log);
     handBackDelay = new HandBackDelay(settings.timing());
     restart = ForcedRestart.resume(self, log, client, context.disk());
@@ -145,7 +146,10 @@ public final class Replica implements Machine<Object> {
       case Raft.Message fromPeer -> hear(fromPeer, context);
       default -> throw new UnexpectedInput("a replica does not take " + message);
     }
-    settle(context);
+    // These conclude nothing until they are flushed.
+    if (!(message instanceof Log.Propose || message instanceof Log.ConfirmLeadership)) {
+      settle(context);
+    }
   }
 
   @Override
@@ -396,6 +400,7 @@ public final class Replica implements Machine<Object> {
     }
     catchUpWith(term, context);
     if (isBeat || follower == null) {
+      client.budget().refresh(context);
       var patience = settings.timing().patience();
       context.setTimer(Plain.TIMEOUT, patience, patience.plus(patience.dividedBy(2)));
     }
@@ -428,6 +433,7 @@ public final class Replica implements Machine<Object> {
       election.end();
       context.cancel(Plain.TIMEOUT);
       context.mark("elected");
+      client.budget().refresh(context);
       leader = new Leader(settings, self, log, client, handBackDelay);
       leader.begin(voters, unchecked, context);
       if (log.history().origins().size() > 1) {
@@ -437,6 +443,7 @@ public final class Replica implements Machine<Object> {
   }
 
   private void beat(Context context) {
+    client.budget().refresh(context);
     stepDownIfCutOff(context);
     if (leader != null) {
       handOverTo(leader.beat(context), context);
@@ -478,7 +485,6 @@ public final class Replica implements Machine<Object> {
 
   /** After every input: tells the client what has changed, and lets go of what is not needed. */
   private void settle(Context context) {
-    client.budget().refresh(context);
     log.noteCommittedOrigin(context.disk());
     if (restart != null && restart.advance(context)) {
       restart = null;
@@ -497,7 +503,7 @@ public final class Replica implements Machine<Object> {
     if (leader != null && leader.isEstablished()) {
       client.lead(group, context);
     }
-    if (leader != null || follower != null) {
+    if (client.hasSavedBeyondBase() && (leader != null || follower != null)) {
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);
     }
     log.releaseCommitted(leader != null ? leader.heldBack() : 0);

@@ -74,11 +74,11 @@ final class ReplicaState {
   }
 
   boolean isTrusted() {
-    return log.lastMark().trusts(witness());
+    return log.lastMark().trusts(node, epoch);
   }
 
   boolean isFenced() {
-    return log.lastMark().fences(witness());
+    return epoch != IncarnationRecord.NO_EPOCH && !isTrusted();
   }
 
   ReplicaIncarnation witness() {

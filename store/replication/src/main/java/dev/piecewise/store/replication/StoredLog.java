@@ -40,6 +40,9 @@ final class StoredLog {
 
   private Configuration lastMark;
 
+  /** The index of the last mark's last origin, or 0 if that is the founding. */
+  private long lastOrigin;
+
   /** The last entries, in order. */
   private final List<RaftEntry> recent = new ArrayList<>();
 
@@ -86,10 +89,10 @@ final class StoredLog {
       var configuration = (Configuration) row.value();
       marks.put(configuration.index(), configuration);
     }
-    lastMark = marks.get(marks.lastKey());
+    noteLastMark();
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
-    logDependencies = new LogDependencies(disk);
+    logDependencies = new LogDependencies(lastMark, last, index -> (Command) disk.get(key(COMMANDS, index)), disk);
     floor = (Configuration) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {
@@ -198,10 +201,9 @@ final class StoredLog {
    * the votes of this node, which may be given a replica again.
    */
   void erase(boolean abandoned, Disk disk) {
-    var changes = new ArrayList<Disk.Change>();
-    logDependencies.clear(changes);
-    changes.addAll(
+    disk.write(
         List.of(
+            LogDependencies.erasure(),
             new Disk.DeleteRange(key(COMMANDS, 0), key(COMMANDS, Long.MAX_VALUE)),
             new Disk.DeleteRange(key(MARKS, 0), key(MARKS, Long.MAX_VALUE)),
             EntrySizes.erasure(),
@@ -213,7 +215,6 @@ final class StoredLog {
             abandoned
                 ? new Disk.Delete(FLOOR)
                 : new Disk.Put(FLOOR, isBelowItsFloor() ? floor : summaryAt(last))));
-    disk.write(changes);
   }
 
   /**
@@ -261,11 +262,9 @@ final class StoredLog {
    * The note is durable with the disk's next sync.
    */
   void noteCommittedOrigin(Disk disk) {
-    List<RecoveryPoint> origins = history().origins();
-    long index = origins.size() > 1 ? origins.getLast().index() : 0;
-    if (committedOrigin < index && index <= commit) {
-      committedOrigin = index;
-      disk.put(COMMITTED_ORIGIN, index);
+    if (committedOrigin < lastOrigin && lastOrigin <= commit) {
+      committedOrigin = lastOrigin;
+      disk.put(COMMITTED_ORIGIN, lastOrigin);
     }
   }
 
@@ -383,7 +382,7 @@ final class StoredLog {
       last++;
       recent.add(raftEntry);
       sizes.append(last, raftEntry, changes);
-      logDependencies.append(raftEntry, changes);
+      logDependencies.append(last, raftEntry, changes);
       switch (raftEntry) {
         case Command command -> changes.add(new Disk.Put(key(COMMANDS, last), command));
         case Configuration configuration -> {
@@ -419,9 +418,7 @@ final class StoredLog {
    */
   void releaseCommitted(long kept) {
     long surplus = recent.size() - Math.max(kept, last - commit);
-    if (surplus > 0) {
-      recent.subList(0, (int) surplus).clear();
-    }
+    release(surplus);
   }
 
   /**
@@ -430,7 +427,13 @@ final class StoredLog {
    */
   void releaseBeyond(long bytes) {
     long before = last - recent.size();
-    recent.subList(0, (int) (sizes.startOfLast(bytes, before, last) - before)).clear();
+    release(sizes.startOfLast(bytes, before, last) - before);
+  }
+
+  private void release(long count) {
+    if (count > 0) {
+      recent.subList(0, (int) count).clear();
+    }
   }
 
   /** Forgets the commands up to a position, which the client has saved. */
@@ -460,7 +463,7 @@ final class StoredLog {
     last = base.index();
     commit = last;
     recent.clear();
-    logDependencies.append(base, changes);
+    logDependencies.append(last, base, changes);
     rebase(base, changes, disk);
   }
 
@@ -478,19 +481,26 @@ final class StoredLog {
   private void dropAfter(long index, List<Disk.Change> changes) {
     Require.that(index >= commit, "committed entries are never overwritten");
     recent.subList((int) Math.max(0, recent.size() - (last - index)), recent.size()).clear();
+    changes.add(LogDependencies.erasure());
     sizes.dropAfter(index, changes);
     last = index;
     durable = Math.min(durable, index);
     syncing.replaceAll(covered -> Math.min(covered, index));
     marks.tailMap(index, false).clear();
-    lastMark = marks.get(marks.lastKey());
+    noteLastMark();
     changes.add(new Disk.DeleteRange(key(COMMANDS, index + 1), key(COMMANDS, Long.MAX_VALUE)));
     changes.add(new Disk.DeleteRange(key(MARKS, index + 1), key(MARKS, Long.MAX_VALUE)));
   }
 
   private void put(Configuration configuration) {
     marks.put(configuration.index(), configuration);
+    noteLastMark();
+  }
+
+  private void noteLastMark() {
     lastMark = marks.get(marks.lastKey());
+    List<RecoveryPoint> origins = history().origins();
+    lastOrigin = origins.size() > 1 ? origins.getLast().index() : 0;
   }
 
   private Configuration markAt(long index) {
