@@ -1,10 +1,7 @@
 package dev.piecewise.runtime.codec;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +27,7 @@ public final class Codec {
 
   private Codec(TypeRegistry typeRegistry) {
     this.typeRegistry = typeRegistry;
-    this.anyValue = new PolymorphicSerializer(typeRegistry, Object.class);
+    this.anyValue = typeRegistry.anyValue();
     this.references = typeRegistry.entryFor(Ref.class).shape();
     this.envelopeNumber = typeRegistry.entryFor(Envelope.class).number();
   }
@@ -84,28 +81,31 @@ public final class Codec {
   }
 
   static Object decode(TypeSerializer anyValue, byte[] bytes, int offset, int length) {
-    try {
-      if (length > MOST_FIELDS) {
-        requireFewFields(CodedInputStream.newInstance(bytes, offset, length));
-      }
-      CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
-      Object value = anyValue.read(in, 0);
-      in.checkLastTagWas(0);
-      return value;
-    } catch (IOException e) {
-      throw new MalformedValue("not in the wire format", e);
+    if (length > MOST_FIELDS) {
+      requireFewFields(new WireInput(bytes, offset, length));
     }
+    var in = new WireInput(bytes, offset, length);
+    Object value;
+    try {
+      value = anyValue.read(in);
+    } catch (MalformedValue e) {
+      throw e;
+    } catch (RuntimeException | AssertionError e) {
+      throw new MalformedValue("a record or a container refuses its parts", e);
+    }
+    if (in.tag() != Tags.NONE) {
+      throw new MalformedValue("a group ends that has not begun");
+    }
+    return value;
   }
 
-  private static void requireFewFields(CodedInputStream in) throws IOException {
-    for (int fields = 0; !in.isAtEnd(); fields++) {
+  private static void requireFewFields(WireInput in) {
+    for (int fields = 0; in.nextTag() != Tags.NONE; fields++) {
       if (fields > MOST_FIELDS) {
         throw new MalformedValue("a value has too many parts");
       }
-      int tag = in.readTag();
-      if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_START_GROUP
-          && !TypeSerializer.isEnd(tag)) {
-        in.skipField(tag);
+      if (Tags.wireType(in.tag()) != Tags.START_GROUP && !Tags.isEnd(in.tag())) {
+        in.skipValue();
       }
     }
   }
@@ -116,17 +116,13 @@ public final class Codec {
    * @throws MalformedValue if the bytes do not begin as one does
    */
   public Ref<?> addressOf(byte[] bytes, int offset, int length) {
-    try {
-      CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
-      TypeSerializer.expectTag(in, TypeSerializer.TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
-      if (in.readFixed32() != envelopeNumber) {
-        throw new MalformedValue("not an envelope");
-      }
-      TypeSerializer.expectTag(in, TypeSerializer.FIRST_FIELD, references.wireType());
-      return (Ref<?>) references.read(in, 1);
-    } catch (IOException e) {
-      throw new MalformedValue("not in the wire format", e);
+    var in = new WireInput(bytes, offset, length);
+    in.expectTag(TypeSerializer.TYPE_FIELD, Tags.FIXED32);
+    if (in.fixed32() != envelopeNumber) {
+      throw new MalformedValue("not an envelope");
     }
+    in.expectTag(TypeSerializer.FIRST_FIELD, references.wireType());
+    return (Ref<?>) references.read(in);
   }
 
   /** Every fact that the bytes depend on, one to a line and sorted, for a test to pin. */

@@ -1,10 +1,6 @@
 package dev.piecewise.runtime.codec;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
 import dev.piecewise.machine.Disk;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.RandomAccess;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,10 +24,11 @@ import java.util.TreeSet;
  */
 record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer second)
     implements TypeSerializer {
-  private static final int NULL_FIELD = FIRST_FIELD + 1;
+  private static final int USUAL_ELEMENTS = 6;
+  private static final int NULL_TAG = Tags.of(FIRST_FIELD + 1, Tags.VARINT);
 
-  /** The only field of {@link PackedChanges}. */
-  private static final int PACKED_FIELD = FIRST_FIELD + 2;
+  /** That of the only field of {@link PackedChanges}. */
+  private static final int PACKED_TAG = Tags.of(FIRST_FIELD + 2, Tags.LENGTH_DELIMITED);
 
   /** A declared type gets the first of these that it can hold. */
   enum Kind {
@@ -59,17 +57,9 @@ record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer secon
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
-    if (value instanceof PackedChanges packed && holdsChanges()) {
-      out.writeByteArray(PACKED_FIELD, packed.bytes());
-      return;
-    }
+  public void write(WireOutput out, Object value) {
     switch (kind) {
-      case LIST, SET, SORTED_SET -> {
-        for (Object element : (Collection<?>) value) {
-          writeElement(out, first, element);
-        }
-      }
+      case LIST, SET, SORTED_SET -> writeAll(out, (Collection<?>) value);
       case MAP, SORTED_MAP -> {
         for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
           writeElement(out, first, entry.getKey());
@@ -84,60 +74,90 @@ record ContainerSerializer(Kind kind, TypeSerializer first, TypeSerializer secon
     }
   }
 
+  private void writeAll(WireOutput out, Collection<?> elements) {
+    if (elements instanceof PackedChanges packed && holdsChanges()) {
+      out.varint(PACKED_TAG);
+      out.delimited(packed.bytes());
+    } else if (elements instanceof List<?> list && list instanceof RandomAccess) {
+      for (int i = 0, size = list.size(); i < size; i++) {
+        writeElement(out, first, list.get(i));
+      }
+    } else {
+      for (Object element : elements) {
+        writeElement(out, first, element);
+      }
+    }
+  }
+
   private boolean holdsChanges() {
     return kind == Kind.LIST
         && first instanceof PolymorphicSerializer open
         && open.bound() == Disk.Change.class;
   }
 
-  private static void writeElement(
-      CodedOutputStream out, TypeSerializer typeSerializer, Object element) throws IOException {
+  private static void writeElement(WireOutput out, TypeSerializer shape, Object element) {
     if (element == null) {
-      out.writeBool(NULL_FIELD, true);
-    } else {
-      TypeSerializer.writeField(out, FIRST_FIELD, typeSerializer, element);
+      out.varint(NULL_TAG);
+      out.varint(1);
+      return;
+    }
+    int wireType = shape.wireType();
+    out.varint(Tags.of(FIRST_FIELD, wireType));
+    shape.write(out, element);
+    if (wireType == Tags.START_GROUP) {
+      out.varint(Tags.of(FIRST_FIELD, Tags.END_GROUP));
     }
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
-    int tag = in.readTag();
-    if (tag == TypeSerializer.tag(PACKED_FIELD, WireFormat.WIRETYPE_LENGTH_DELIMITED)
-        && holdsChanges()) {
-      byte[] bytes = in.readByteArray();
-      TypeSerializer.expectEnd(in);
-      return PackedChanges.read(
-          new PolymorphicSerializer(((PolymorphicSerializer) first).catalog(), Object.class),
-          bytes);
+  public Object read(WireInput in) {
+    if (Tags.isEnd(in.nextTag())) {
+      return empty();
+    } else if (in.tag() == PACKED_TAG && holdsChanges()) {
+      byte[] bytes = in.delimited();
+      in.expectEnd();
+      return PackedChanges.read(((PolymorphicSerializer) first).catalog().anyValue(), bytes);
     }
-    var elements = new ArrayList<Object>();
-    boolean hasNull = false;
-    for (; !TypeSerializer.isEnd(tag); tag = in.readTag()) {
-      if (WireFormat.getTagFieldNumber(tag) == FIRST_FIELD) {
-        elements.add(
-            TypeSerializer.readField(in, tag, elements.size() % 2 == 0 ? first : second, depth));
-      } else if (tag == TypeSerializer.tag(NULL_FIELD, WireFormat.WIRETYPE_VARINT)
-          && in.readBool()) {
-        elements.add(null);
-        hasNull = true;
-      } else {
+    Object head = readElement(in, first);
+    if (Tags.isEnd(in.tag()) && head != null) {
+      return gather(List.of(head));
+    }
+    var elements = new ArrayList<Object>(USUAL_ELEMENTS);
+    elements.add(head);
+    while (!Tags.isEnd(in.tag())) {
+      elements.add(readElement(in, elements.size() % 2 == 0 ? first : second));
+    }
+    return gather(
+        elements.contains(null) ? Collections.unmodifiableList(elements) : List.copyOf(elements));
+  }
+
+  /** Reads the value of the last tag, and the tag after it. */
+  private Object readElement(WireInput in, TypeSerializer shape) {
+    int tag = in.tag();
+    Object element = null;
+    if (tag != Tags.of(FIRST_FIELD, shape.wireType())) {
+      if (tag != NULL_TAG || in.varint() == 0) {
         throw new MalformedValue("a " + spelling() + " has a stray field");
       }
+    } else if (Tags.wireType(tag) == Tags.START_GROUP) {
+      in.enterGroup();
+      element = shape.read(in);
+      in.leaveGroup(tag);
+    } else {
+      element = shape.read(in);
     }
-    try {
-      return gather(elements, hasNull);
-    } catch (RuntimeException e) {
-      throw new MalformedValue("the elements do not make a " + spelling(), e);
-    }
+    in.nextTag();
+    return element;
   }
 
   Object empty() {
-    return gather(List.of(), false);
+    return gather(List.of());
   }
 
-  private Object gather(List<Object> elements, boolean hasNull) {
+  /** The list is immutable. */
+  private Object gather(List<Object> elements) {
     return switch (kind) {
-      case LIST -> hasNull ? Collections.unmodifiableList(elements) : List.copyOf(elements);
+      case LIST -> elements;
       case SET -> Collections.unmodifiableSet(new LinkedHashSet<>(elements));
       case SORTED_SET -> Collections.unmodifiableNavigableSet(new TreeSet<>(elements));
       case MAP -> Collections.unmodifiableMap(pair(elements, new LinkedHashMap<>()));

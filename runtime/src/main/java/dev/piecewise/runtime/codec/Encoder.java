@@ -1,8 +1,5 @@
 package dev.piecewise.runtime.codec;
 
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -15,9 +12,7 @@ public final class Encoder {
   private static final int RETAINED_BYTES = 2 << 20;
 
   private final TypeSerializer anyValue;
-  private byte[] array = new byte[FIRST_BYTES];
-  private final ByteBuffer packingSpace = ByteBuffer.allocate(FIRST_BYTES);
-  private int length;
+  private WireOutput out = new WireOutput(FIRST_BYTES);
 
   Encoder(TypeSerializer anyValue) {
     this.anyValue = anyValue;
@@ -29,42 +24,30 @@ public final class Encoder {
    * @throws IllegalArgumentException if it is too large, or holds a type that is not registered
    */
   public int encode(Object value) {
-    if (array.length > RETAINED_BYTES && length <= RETAINED_BYTES) {
-      array = new byte[RETAINED_BYTES];
-    }
-    while (true) {
-      try {
-        CodedOutputStream out = CodedOutputStream.newInstance(array);
-        anyValue.write(out, value);
-        length = out.getTotalBytesWritten();
-        return length;
-      } catch (CodedOutputStream.OutOfSpaceException e) {
-        // Starting again now and then is cheaper than measuring every value first.
-        if (array.length >= MAX_BYTES) {
-          throw new IllegalArgumentException("a " + value.getClass() + " is too large", e);
-        }
-        array = new byte[Math.min(MAX_BYTES, 4 * array.length)];
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    anyValue.write(begin(), value);
+    return out.length();
   }
 
   public byte[] encodeToArray(Object value) {
-    int encoded = encode(value);
-    return Arrays.copyOf(array, encoded);
+    int length = encode(value);
+    return Arrays.copyOf(array(), length);
+  }
+
+  /** Holds the last value until the next is encoded. */
+  public byte[] array() {
+    return out.array();
   }
 
   TypeSerializer anyValue() {
     return anyValue;
   }
 
-  ByteBuffer packingSpace() {
-    return packingSpace.clear();
-  }
-
-  /** Holds the last value until the next is encoded. */
-  public byte[] array() {
-    return array;
+  /** An empty output. A large array is kept only for as long as large values keep coming. */
+  WireOutput begin() {
+    if (out.array().length > RETAINED_BYTES && out.length() <= RETAINED_BYTES) {
+      out = new WireOutput(RETAINED_BYTES);
+    }
+    out.clear();
+    return out;
   }
 }

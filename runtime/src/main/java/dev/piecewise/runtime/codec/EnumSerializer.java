@@ -1,11 +1,7 @@
 package dev.piecewise.runtime.codec;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.io.IOException;
 
 /** An enum constant, by its number. */
 final class EnumSerializer implements TypeSerializer {
@@ -32,17 +28,17 @@ final class EnumSerializer implements TypeSerializer {
 
   @Override
   public int wireType() {
-    return WireFormat.WIRETYPE_VARINT;
+    return Tags.VARINT;
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
-    out.writeEnumNoTag(numberByOrdinal[((Enum<?>) value).ordinal()]);
+  public void write(WireOutput out, Object value) {
+    out.varint(numberByOrdinal[((Enum<?>) value).ordinal()]);
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
-    int number = in.readEnum();
+  public Object read(WireInput in) {
+    int number = (int) in.varint();
     Object constant = byNumber.get(number);
     if (constant == null) {
       throw new MalformedValue(type.getName() + " has no constant " + number);

@@ -2,7 +2,9 @@ package dev.piecewise.runtime.codec;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ import java.util.List;
  */
 public final class PackedChanges extends AbstractList<Disk.Change> {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Is given the changes in order. The array is not its own. */
   public interface Visitor {
@@ -44,67 +47,77 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
     if (changes instanceof PackedChanges packed) {
       return packed;
     }
-    ByteBuffer out = encoder.packingSpace();
+    WireOutput out = encoder.begin();
     for (Disk.Change change : changes) {
-      out =
-          switch (change) {
-            case Disk.Put(Bytes key, Object value) -> {
-              int length = encoder.encode(value);
-              yield add(out, key, encoder.array(), length, length);
-            }
-            case Disk.Delete(Bytes key) -> add(out, key, key.unwrap(), 0, 0);
-            case Disk.DeleteRange(Bytes from, Bytes to) ->
-                add(out, from, to.unwrap(), to.length(), ~to.length());
-          };
+      int header = out.reserve(HEADER_BYTES);
+      switch (change) {
+        case Disk.Put(Bytes key, Object value) -> {
+          out.raw(key.unwrap());
+          int valueAt = out.length();
+          encoder.anyValue().write(out, value);
+          setHeader(out, header, key.length(), out.length() - valueAt);
+        }
+        case Disk.Delete(Bytes key) -> {
+          out.raw(key.unwrap());
+          setHeader(out, header, key.length(), 0);
+        }
+        case Disk.DeleteRange(Bytes from, Bytes to) -> {
+          out.raw(from.unwrap());
+          out.raw(to.unwrap());
+          setHeader(out, header, from.length(), ~to.length());
+        }
+      }
     }
-    var bytes = new byte[out.position()];
-    out.get(0, bytes);
+    byte[] bytes = Arrays.copyOf(out.array(), out.length());
     return new PackedChanges(encoder.anyValue(), bytes, changes.size());
   }
 
-  private static ByteBuffer add(ByteBuffer out, Bytes key, byte[] second, int length, int said) {
-    int needed = Math.addExact(out.position(), HEADER_BYTES + key.length() + length);
-    ByteBuffer roomy =
-        needed <= out.capacity()
-            ? out
-            : ByteBuffer.allocate(Math.max(needed, 2 * out.capacity())).put(out.flip());
-    return roomy.putInt(key.length()).putInt(said).put(key.unwrap()).put(second, 0, length);
+  private static void setHeader(WireOutput out, int at, int first, int second) {
+    INT.set(out.array(), at, first);
+    INT.set(out.array(), at + Integer.BYTES, second);
   }
 
   /** Vets the lengths, but not the values. */
   static PackedChanges read(TypeSerializer anyValue, byte[] bytes) {
-    ByteBuffer in = ByteBuffer.wrap(bytes);
     int size = 0;
-    for (; in.remaining() >= HEADER_BYTES; size++) {
-      int first = in.getInt();
-      int second = in.getInt();
+    int at = 0;
+    for (; bytes.length - at >= HEADER_BYTES; size++) {
+      int first = (int) INT.get(bytes, at);
+      int second = (int) INT.get(bytes, at + Integer.BYTES);
+      at += HEADER_BYTES;
       long length = (long) first + Math.max(second, ~second);
-      if (first < 0 || length > in.remaining()) {
+      if (first < 0 || length > bytes.length - at) {
         throw new MalformedValue("a packed change is longer than its list");
       }
-      in.position(in.position() + (int) length);
+      at += (int) length;
     }
-    if (in.hasRemaining()) {
+    if (at < bytes.length) {
       throw new MalformedValue("a packed list ends within a change");
     }
     return new PackedChanges(anyValue, bytes, size);
   }
 
-  byte[] bytes() {
+  /** The array itself, which nobody may change. Several in a row can be visited as one. */
+  public byte[] bytes() {
     return bytes;
   }
 
   public void visit(Visitor visitor) {
-    for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
-      int first = in.getInt();
-      int second = in.getInt();
-      int at = in.position();
+    visit(bytes, bytes.length, visitor);
+  }
+
+  /** Visits the changes whose {@link #bytes} fill an array up to {@code end}. */
+  public static void visit(byte[] bytes, int end, Visitor visitor) {
+    for (int at = 0; at < end; ) {
+      int first = (int) INT.get(bytes, at);
+      int second = (int) INT.get(bytes, at + Integer.BYTES);
+      at += HEADER_BYTES;
       if (second >= 0) {
         visitor.row(bytes, at, first, second);
       } else {
-        visitor.deleteRange(slice(at, first), slice(at + first, ~second));
+        visitor.deleteRange(slice(bytes, at, first), slice(bytes, at + first, ~second));
       }
-      in.position(at + first + Math.max(second, ~second));
+      at += first + Math.max(second, ~second);
     }
   }
 
@@ -129,7 +142,7 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
         new Visitor() {
           @Override
           public void row(byte[] all, int keyAt, int keyLength, int length) {
-            Bytes key = slice(keyAt, keyLength);
+            Bytes key = slice(all, keyAt, keyLength);
             changes.add(
                 length == 0
                     ? new Disk.Delete(key)
@@ -144,7 +157,7 @@ public final class PackedChanges extends AbstractList<Disk.Change> {
     return List.copyOf(changes);
   }
 
-  private Bytes slice(int at, int length) {
+  private static Bytes slice(byte[] bytes, int at, int length) {
     return Bytes.wrap(Arrays.copyOfRange(bytes, at, at + length));
   }
 

@@ -1,10 +1,5 @@
 package dev.piecewise.runtime.codec;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
-
 /** Any registered value within a bound: its type's number, and then its own fields. */
 record PolymorphicSerializer(TypeRegistry catalog, Class<?> bound) implements TypeSerializer {
   /** Widening or narrowing the bound leaves the bytes as they are, so the schema omits it. */
@@ -14,30 +9,29 @@ record PolymorphicSerializer(TypeRegistry catalog, Class<?> bound) implements Ty
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
+  public void write(WireOutput out, Object value) {
     TypeRegistry.Entry entry = catalog.entryOf(value);
-    out.writeFixed32(TYPE_FIELD, entry.number());
-    if (entry.shape().wireType() == WireFormat.WIRETYPE_START_GROUP) {
-      entry.shape().write(out, value);
-    } else {
-      TypeSerializer.writeField(out, FIRST_FIELD, entry.shape(), value);
+    out.varint(Tags.of(TYPE_FIELD, Tags.FIXED32));
+    out.fixed32(entry.number());
+    if (entry.wireType() != Tags.START_GROUP) {
+      out.varint(Tags.of(FIRST_FIELD, entry.wireType()));
     }
+    entry.shape().write(out, value);
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
-    TypeSerializer.expectTag(in, TYPE_FIELD, WireFormat.WIRETYPE_FIXED32);
-    TypeRegistry.Entry entry = catalog.entryNumbered(in.readFixed32());
-    if (entry == null || !bound.isAssignableFrom(entry.type())) {
+  public Object read(WireInput in) {
+    in.expectTag(TYPE_FIELD, Tags.FIXED32);
+    TypeRegistry.Entry entry = catalog.entryNumbered(in.fixed32());
+    if (entry == null || (bound != Object.class && !bound.isAssignableFrom(entry.type()))) {
       throw new MalformedValue("not a registered kind of " + bound.getName());
     }
-    TypeSerializer typeSerializer = entry.shape();
-    if (typeSerializer.wireType() == WireFormat.WIRETYPE_START_GROUP) {
-      return typeSerializer.read(in, depth);
+    if (entry.wireType() == Tags.START_GROUP) {
+      return entry.shape().read(in);
     }
-    TypeSerializer.expectTag(in, FIRST_FIELD, typeSerializer.wireType());
-    Object value = typeSerializer.read(in, depth);
-    TypeSerializer.expectEnd(in);
+    in.expectTag(FIRST_FIELD, entry.wireType());
+    Object value = entry.shape().read(in);
+    in.expectEnd();
     return value;
   }
 }

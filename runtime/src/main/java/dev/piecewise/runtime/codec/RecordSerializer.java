@@ -1,94 +1,56 @@
 package dev.piecewise.runtime.codec;
 
-import static java.lang.invoke.MethodHandles.dropArguments;
-import static java.lang.invoke.MethodHandles.filterArguments;
-import static java.lang.invoke.MethodHandles.foldArguments;
-import static java.lang.invoke.MethodType.methodType;
-
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * A record: a field for each component that is not zero or null, in order. The fields' numbers pass
- * over those that are retired.
- *
- * <p>Its {@link FieldHandles} are joined into one method handle for writing and one for reading.
- * The JIT compiler makes of each what a code generator would have written, with no boxing and no
- * dispatch.
+ * over those that are retired. Its code is generated at its first use, so a start pays only for the
+ * types that it needs.
  */
 final class RecordSerializer implements TypeSerializer {
+  /** The records whose code this thread is generating, one within the other. */
+  private static final ThreadLocal<List<RecordSerializer>> compiling =
+      ThreadLocal.withInitial(ArrayList::new);
+
+  record Component(String name, Class<?> type, int field, TypeSerializer shape) {
+    int tag() {
+      return Tags.of(field, shape.wireType());
+    }
+
+    /** The type as which generated code holds it. Only whole numbers and booleans are unboxed. */
+    Class<?> carrier() {
+      return type.isPrimitive() && shape.wireType() == Tags.VARINT ? type : Object.class;
+    }
+  }
+
   private final Class<?> type;
   private final int number;
-  private final RecordComponent[] components;
-  private final int[] fields;
+  private final Set<Integer> retired;
+  private final List<Component> components = new ArrayList<>();
 
-  /** From (out, record) to nothing. */
-  private MethodHandle writer;
-
-  /** From (in, depth) to the record. */
-  private MethodHandle reader;
+  /** It has no state, so racing threads may each generate their own. */
+  private ValueCode generated;
 
   RecordSerializer(Class<?> type, int number, Set<Integer> retired) {
     this.number = number;
     this.type = type;
-    this.components = type.getRecordComponents();
-    this.fields =
-        IntStream.iterate(FIRST_FIELD, field -> field + 1)
-            .filter(field -> !retired.contains(field))
-            .limit(components.length)
-            .toArray();
+    this.retired = retired;
   }
 
-  int fieldOf(int component) {
-    return component < 0 ? TYPE_FIELD : fields[component];
-  }
-
-  /** Takes its components' shapes. Comes after construction, since it may be among them. */
-  void define(List<TypeSerializer> shapes) {
-    try {
-      writer = MethodHandles.empty(methodType(void.class, CodedOutputStream.class, Object.class));
-      reader = dropArguments(constructor(), shapes.size(), CodedInputStream.class, int.class);
-      // What is folded in last runs first.
-      for (int i = shapes.size() - 1; i >= 0; i--) {
-        Class<?> part = components[i].getType();
-        MethodHandle write = FieldHandles.writer(fields[i], part, shapes.get(i));
-        writer = foldArguments(writer, filterArguments(write, 1, getter(components[i])));
-        reader = foldArguments(reader, i, FieldHandles.reader(fields[i], part, shapes.get(i)));
-        for (int retired = fields[i] - 1; retired > fieldOf(i - 1); retired--) {
-          reader = foldArguments(reader, i, FieldHandles.skipper(retired));
-        }
-      }
-      reader = reader.asType(reader.type().changeReturnType(Object.class));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("cannot look inside " + type, e);
+  /**
+   * Takes the next component, and returns its field. This comes after construction, since the
+   * record may be among its own components.
+   */
+  int add(RecordComponent component, TypeSerializer shape) {
+    int field = components.isEmpty() ? FIRST_FIELD : components.getLast().field() + 1;
+    while (retired.contains(field)) {
+      field++;
     }
-  }
-
-  private MethodHandle constructor() throws ReflectiveOperationException {
-    Constructor<?> canonical =
-        type.getDeclaredConstructor(
-            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    canonical.setAccessible(true);
-    return MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
-  }
-
-  private MethodHandle getter(RecordComponent component) throws ReflectiveOperationException {
-    Field field = type.getDeclaredField(component.getName());
-    field.setAccessible(true);
-    return MethodHandles.lookup()
-        .unreflectGetter(field)
-        .asType(methodType(component.getType(), Object.class));
+    components.add(new Component(component.getName(), component.getType(), field, shape));
+    return field;
   }
 
   @Override
@@ -97,37 +59,32 @@ final class RecordSerializer implements TypeSerializer {
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
+  public ValueCode code() {
+    ValueCode known = generated;
+    return known != null ? known : generate();
+  }
+
+  private ValueCode generate() {
+    if (compiling.get().contains(this)) {
+      return this;
+    }
+    compiling.get().add(this);
     try {
-      writer.invokeExact(out, value);
-    } catch (IOException | RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new AssertionError("no writer throws this", e);
+      ValueCode made = new RecordCompiler(type, components).compile();
+      generated = made;
+      return made;
+    } finally {
+      compiling.get().removeLast();
     }
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
-    in.readTag();
-    Object value;
-    try {
-      value = (Object) reader.invokeExact(in, depth);
-    } catch (IOException | MalformedValue | VirtualMachineError e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new MalformedValue(type.getName() + " refuses its components", e);
-    }
-    skipLaterFields(in);
-    return value;
+  public void write(WireOutput out, Object value) {
+    code().write(out, value);
   }
 
-  private void skipLaterFields(CodedInputStream in) throws IOException {
-    for (int tag = in.getLastTag(); !TypeSerializer.isEnd(tag); tag = in.readTag()) {
-      if (WireFormat.getTagFieldNumber(tag) <= fieldOf(components.length - 1)) {
-        throw new MalformedValue(type.getName() + " has a field out of place");
-      }
-      in.skipField(tag);
-    }
+  @Override
+  public Object read(WireInput in) {
+    return code().read(in);
   }
 }

@@ -1,16 +1,12 @@
 package dev.piecewise.runtime.codec;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.io.IOException;
 
 /** An address: the number of a registered interface, a node and a name. */
 final class RefSerializer implements TypeSerializer {
@@ -38,29 +34,32 @@ final class RefSerializer implements TypeSerializer {
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
+  public void write(WireOutput out, Object value) {
     Ref<?> ref = (Ref<?>) value;
     int number = numberOf(ref.face());
     if (!ref.face().equals(faces.get(number))) {
       throw new IllegalArgumentException("the codec was not given the interface of " + ref);
     }
-    out.writeFixed32(FACE_FIELD, number);
-    out.writeSInt32(NODE_FIELD, ref.node());
-    out.writeString(NAME_FIELD, ref.name());
+    out.varint(Tags.of(FACE_FIELD, Tags.FIXED32));
+    out.fixed32(number);
+    out.varint(Tags.of(NODE_FIELD, Tags.VARINT));
+    out.signed(ref.node());
+    out.varint(Tags.of(NAME_FIELD, Tags.LENGTH_DELIMITED));
+    out.delimited(ref.name().getBytes(UTF_8));
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
-    TypeSerializer.expectTag(in, FACE_FIELD, WIRETYPE_FIXED32);
-    Interface<?> face = faces.get(in.readFixed32());
+  public Object read(WireInput in) {
+    in.expectTag(FACE_FIELD, Tags.FIXED32);
+    Interface<?> face = faces.get(in.fixed32());
     if (face == null) {
       throw new MalformedValue("a reference has an unknown interface");
     }
-    TypeSerializer.expectTag(in, NODE_FIELD, WIRETYPE_VARINT);
-    int node = in.readSInt32();
-    TypeSerializer.expectTag(in, NAME_FIELD, WIRETYPE_LENGTH_DELIMITED);
-    String name = in.readString();
-    TypeSerializer.expectEnd(in);
+    in.expectTag(NODE_FIELD, Tags.VARINT);
+    int node = (int) in.signed();
+    in.expectTag(NAME_FIELD, Tags.LENGTH_DELIMITED);
+    String name = in.string();
+    in.expectEnd();
     return face.at(node, name);
   }
 }

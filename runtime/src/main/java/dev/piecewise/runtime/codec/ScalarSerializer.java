@@ -1,27 +1,22 @@
 package dev.piecewise.runtime.codec;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
-import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+
 import dev.piecewise.machine.Bytes;
-import java.io.IOException;
 
 /** The values that have no parts. */
 enum ScalarSerializer implements TypeSerializer {
-  LONG(Long.class, WIRETYPE_VARINT),
-  INT(Integer.class, WIRETYPE_VARINT),
-  SHORT(Short.class, WIRETYPE_VARINT),
-  BYTE(Byte.class, WIRETYPE_VARINT),
-  CHAR(Character.class, WIRETYPE_VARINT),
-  BOOLEAN(Boolean.class, WIRETYPE_VARINT),
-  DOUBLE(Double.class, WIRETYPE_FIXED64),
-  FLOAT(Float.class, WIRETYPE_FIXED32),
-  STRING(String.class, WIRETYPE_LENGTH_DELIMITED),
-  BYTES(Bytes.class, WIRETYPE_LENGTH_DELIMITED);
+  LONG(Long.class, Tags.VARINT),
+  INT(Integer.class, Tags.VARINT),
+  SHORT(Short.class, Tags.VARINT),
+  BYTE(Byte.class, Tags.VARINT),
+  CHAR(Character.class, Tags.VARINT),
+  BOOLEAN(Boolean.class, Tags.VARINT),
+  DOUBLE(Double.class, Tags.FIXED64),
+  FLOAT(Float.class, Tags.FIXED32),
+  STRING(String.class, Tags.LENGTH_DELIMITED),
+  BYTES(Bytes.class, Tags.LENGTH_DELIMITED);
 
   private final Class<?> type;
   private final int wireType;
@@ -46,34 +41,34 @@ enum ScalarSerializer implements TypeSerializer {
   }
 
   @Override
-  public void write(CodedOutputStream out, Object value) throws IOException {
+  public void write(WireOutput out, Object value) {
     switch (this) {
-      case LONG -> out.writeSInt64NoTag((Long) value);
-      case INT -> out.writeSInt32NoTag((Integer) value);
-      case SHORT -> out.writeSInt32NoTag((Short) value);
-      case BYTE -> out.writeSInt32NoTag((Byte) value);
-      case CHAR -> out.writeUInt32NoTag((Character) value);
-      case BOOLEAN -> out.writeBoolNoTag((Boolean) value);
-      case DOUBLE -> out.writeDoubleNoTag((Double) value);
-      case FLOAT -> out.writeFloatNoTag((Float) value);
-      case STRING -> out.writeStringNoTag((String) value);
-      case BYTES -> out.writeByteArrayNoTag(((Bytes) value).unwrap());
+      case LONG -> out.signed((Long) value);
+      case INT -> out.signed((Integer) value);
+      case SHORT -> out.signed((Short) value);
+      case BYTE -> out.signed((Byte) value);
+      case CHAR -> out.varint((Character) value);
+      case BOOLEAN -> out.varint((Boolean) value ? 1 : 0);
+      case DOUBLE -> out.fixed64(Double.doubleToRawLongBits((Double) value));
+      case FLOAT -> out.fixed32(Float.floatToRawIntBits((Float) value));
+      case STRING -> out.delimited(((String) value).getBytes(UTF_8));
+      case BYTES -> out.delimited(((Bytes) value).unwrap());
     }
   }
 
   @Override
-  public Object read(CodedInputStream in, int depth) throws IOException {
+  public Object read(WireInput in) {
     return switch (this) {
-      case LONG -> in.readSInt64();
-      case INT -> in.readSInt32();
-      case SHORT -> (short) in.readSInt32();
-      case BYTE -> (byte) in.readSInt32();
-      case CHAR -> (char) in.readUInt32();
-      case BOOLEAN -> in.readBool();
-      case DOUBLE -> in.readDouble();
-      case FLOAT -> in.readFloat();
-      case STRING -> in.readString();
-      case BYTES -> Bytes.wrap(in.readByteArray());
+      case LONG -> in.signed();
+      case INT -> (int) in.signed();
+      case SHORT -> (short) in.signed();
+      case BYTE -> (byte) in.signed();
+      case CHAR -> (char) in.varint();
+      case BOOLEAN -> in.varint() != 0;
+      case DOUBLE -> Double.longBitsToDouble(in.fixed64());
+      case FLOAT -> Float.intBitsToFloat(in.fixed32());
+      case STRING -> in.string();
+      case BYTES -> Bytes.wrap(in.delimited());
     };
   }
 }

@@ -11,7 +11,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -28,12 +27,13 @@ final class TypeRegistry {
   /** Ends the fact that a type is written by itself, or in a component of type Object. */
   static final String ROOT = " root";
 
-  record Entry(Class<?> type, int number, TypeSerializer shape) {}
+  record Entry(Class<?> type, int number, int wireType, TypeSerializer shape) {}
 
   private final IdentityHashMap<Class<?>, Entry> byType = new IdentityHashMap<>();
   private final IntObjectMap<Entry> byNumber = new IntObjectHashMap<>();
   private final Set<Class<?>> expanded = new HashSet<>();
   private final SortedSet<String> facts = new TreeSet<>();
+  private final TypeSerializer anyValue = new PolymorphicSerializer(this, Object.class);
   private final TypeNumbers numbers;
 
   TypeRegistry(
@@ -46,9 +46,8 @@ final class TypeRegistry {
       facts.add(
           "#%d is %s".formatted(numbers.of(scalarSerializer.type()), scalarSerializer.spelling()));
     }
-    var any = new PolymorphicSerializer(this, Object.class);
     for (Kind kind : List.of(Kind.LIST, Kind.SET, Kind.MAP, Kind.OPTIONAL)) {
-      add(kind.type, new ContainerSerializer(kind, any, any));
+      add(kind.type, new ContainerSerializer(kind, anyValue, anyValue));
       facts.add("#%d is %s".formatted(numbers.of(kind.type), kind.type.getSimpleName()));
     }
     var references = new RefSerializer();
@@ -92,6 +91,11 @@ final class TypeRegistry {
     return type.isSealed()
         ? Stream.of(type.getPermittedSubclasses()).flatMap(TypeRegistry::permittedBy)
         : Stream.empty();
+  }
+
+  /** The shape of a component of type Object. */
+  TypeSerializer anyValue() {
+    return anyValue;
   }
 
   Entry entryFor(Class<?> type) {
@@ -185,10 +189,7 @@ final class TypeRegistry {
     for (int field : numbers.retiredFieldsOf(type)) {
       facts.add("%s %d %s".formatted(shape.spelling(), field, TypeTable.RETIRED));
     }
-    var parts = new ArrayList<TypeSerializer>();
-    RecordComponent[] components = type.getRecordComponents();
-    for (int i = 0; i < components.length; i++) {
-      RecordComponent component = components[i];
+    for (RecordComponent component : type.getRecordComponents()) {
       TypeSerializer part;
       try {
         part = shapeOf(component.getGenericType());
@@ -196,15 +197,13 @@ final class TypeRegistry {
         throw new IllegalArgumentException(
             "%s, in %s.%s".formatted(e.getMessage(), type.getName(), component.getName()), e);
       }
-      parts.add(part);
       // An int and an Integer differ in what their absence means.
       String spelling =
           component.getType().isPrimitive() ? component.getType().getName() : part.spelling();
-      String field = shape.spelling() + " " + shape.fieldOf(i);
+      String field = shape.spelling() + " " + shape.add(component, part);
       facts.add("%s %s: %s".formatted(field, component.getName(), spelling));
       admittedBy(part).forEach(admitted -> facts.add(field + " admits " + admitted));
     }
-    shape.define(parts);
     return shape;
   }
 
@@ -218,7 +217,7 @@ final class TypeRegistry {
   }
 
   private void add(Class<?> type, TypeSerializer typeSerializer) {
-    var entry = new Entry(type, numbers.of(type), typeSerializer);
+    var entry = new Entry(type, numbers.of(type), typeSerializer.wireType(), typeSerializer);
     Entry other = byNumber.put(entry.number(), entry);
     if (other != null) {
       throw new IllegalArgumentException(type + " and " + other.type() + " have the same number");

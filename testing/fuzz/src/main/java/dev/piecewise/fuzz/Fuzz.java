@@ -108,7 +108,7 @@ public final class Fuzz implements Callable<Integer> {
                 "com.code_intelligence.jazzer.Jazzer",
                 "--target_class=" + Parser.class.getName(),
                 "--target_args=" + parser.name(),
-                "--instrumentation_includes=dev.piecewise.**:com.google.protobuf.Coded**",
+                "--instrumentation_includes=dev.piecewise.**",
                 "-max_len=8192",
                 "-timeout=20"));
     command.addAll(List.of(more));

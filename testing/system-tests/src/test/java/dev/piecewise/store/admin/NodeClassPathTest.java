@@ -29,7 +29,7 @@ class NodeClassPathTest {
       for (Path jar : jars.toList()) {
         assertThat(jar.getFileName().toString())
             .matches(
-                "(piecewise-node|netty-.*|jackson-.*|slf4j-.*|prometheus-metrics-.*|rocksdbjni|protobuf-java|fastutil-core|picocli)\\.jar");
+                "(piecewise-node|netty-.*|jackson-.*|slf4j-.*|prometheus-metrics-.*|rocksdbjni|fastutil-core|picocli)\\.jar");
         try (var zip = new ZipFile(jar.toFile())) {
           zip.stream()
               .map(ZipEntry::getName)

@@ -1,0 +1,236 @@
+package dev.piecewise.runtime.codec;
+
+import static java.lang.classfile.ClassFile.ACC_FINAL;
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.piecewise.runtime.codec.RecordSerializer.Component;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Generates the class that writes and reads one record, with a few instructions for each component.
+ * It reaches the record through constant method handles, so the record need not be public.
+ */
+final class RecordCompiler {
+  private static final ClassDesc OUTPUT = describe(WireOutput.class);
+  private static final ClassDesc INPUT = describe(WireInput.class);
+  private static final ClassDesc CODE = describe(ValueCode.class);
+  private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, OUTPUT, CD_Object);
+  private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, INPUT);
+
+  /** The local variables that hold the methods' parameters. */
+  private static final int WIRE = 1;
+
+  private static final int RECORD = 2;
+
+  /** Becomes a static final field, which the JIT compiler folds. */
+  private record Constant(String name, ClassDesc type, Object value) {}
+
+  private final Class<?> type;
+  private final List<Component> components;
+  private final ClassDesc generated;
+  private final List<Constant> constants = new ArrayList<>();
+
+  RecordCompiler(Class<?> type, List<Component> components) {
+    this.type = type;
+    this.components = components;
+    generated = ClassDesc.of(CODE.packageName(), type.getSimpleName() + "$Code");
+  }
+
+  ValueCode compile() {
+    byte[] bytes = ClassFile.of().build(generated, this::define);
+    List<Object> values = constants.stream().map(Constant::value).toList();
+    try {
+      return MethodHandles.lookup()
+          .defineHiddenClassWithClassData(bytes, values, true)
+          .lookupClass()
+          .asSubclass(ValueCode.class)
+          .getDeclaredConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot generate the code for " + type, e);
+    }
+  }
+
+  private void define(ClassBuilder builder) {
+    builder.withFlags(ACC_FINAL).withInterfaceSymbols(CODE);
+    builder.withMethodBody(
+        INIT_NAME,
+        MTD_void,
+        ACC_PUBLIC,
+        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_());
+    builder.withMethodBody("write", WRITE, ACC_PUBLIC, this::write);
+    builder.withMethodBody("read", READ, ACC_PUBLIC, this::read);
+    constants.forEach(it -> builder.withField(it.name(), it.type(), ACC_STATIC | ACC_FINAL));
+    builder.withMethodBody(ConstantDescs.CLASS_INIT_NAME, MTD_void, ACC_STATIC, this::initialize);
+  }
+
+  private void initialize(CodeBuilder code) {
+    for (int i = 0; i < constants.size(); i++) {
+      Constant constant = constants.get(i);
+      code.ldc(
+          DynamicConstantDesc.ofNamed(
+              ConstantDescs.BSM_CLASS_DATA_AT, ConstantDescs.DEFAULT_NAME, constant.type(), i));
+      code.putstatic(generated, constant.name(), constant.type());
+    }
+    code.return_();
+  }
+
+  private void write(CodeBuilder code) {
+    for (Component component : components) {
+      TypeKind kind = TypeKind.from(component.carrier());
+      int value = code.allocateLocal(kind);
+      MethodHandle getter = getter(component);
+      load(code, CD_MethodHandle, getter).aload(RECORD);
+      invoke(code, getter).storeLocal(kind, value);
+      if (kind == TypeKind.REFERENCE) {
+        code.aload(value).ifThen(Opcode.IFNONNULL, then -> writeValue(then, component, value));
+      } else {
+        code.aload(WIRE).loadConstant(component.tag());
+        code.loadLocal(kind, value).conversion(kind, TypeKind.LONG);
+        call(code, OUTPUT, "signedField", CD_void, CD_int, CD_long);
+      }
+    }
+    code.return_();
+  }
+
+  private void writeValue(CodeBuilder code, Component component, int value) {
+    writeTag(code, component.tag());
+    load(code, CODE, component.shape().code()).aload(WIRE).aload(value);
+    code.invokeinterface(CODE, "write", WRITE);
+    if (component.shape().isGroup()) {
+      writeTag(code, Tags.endOf(component.tag()));
+    }
+  }
+
+  private static void writeTag(CodeBuilder code, long tag) {
+    call(code.aload(WIRE).loadConstant(tag), OUTPUT, "varint", CD_void, CD_long);
+  }
+
+  /** Each component finds the next tag already read. If that is not its own, it is absent. */
+  private void read(CodeBuilder code) {
+    call(code.aload(WIRE), INPUT, "nextTag", CD_int).pop();
+    int[] values = new int[components.size()];
+    int field = TypeSerializer.TYPE_FIELD;
+    for (int i = 0; i < values.length; i++) {
+      Component component = components.get(i);
+      for (field++; field < component.field(); field++) {
+        call(code.aload(WIRE).loadConstant(field), INPUT, "skipField", CD_void, CD_int);
+      }
+      TypeKind kind = TypeKind.from(component.carrier());
+      readComponent(code, component, kind);
+      values[i] = code.allocateLocal(kind);
+      code.storeLocal(kind, values[i]);
+    }
+    call(code.aload(WIRE).loadConstant(field), INPUT, "skipFieldsAfter", CD_void, CD_int);
+    MethodHandle constructor = constructor();
+    load(code, CD_MethodHandle, constructor);
+    for (int i = 0; i < values.length; i++) {
+      code.loadLocal(TypeKind.from(components.get(i).carrier()), values[i]);
+    }
+    invoke(code, constructor).areturn();
+  }
+
+  private void readComponent(CodeBuilder code, Component component, TypeKind kind) {
+    if (kind == TypeKind.REFERENCE) {
+      call(code.aload(WIRE), INPUT, "tag", CD_int).loadConstant(component.tag());
+      code.ifThenElse(
+          Opcode.IF_ICMPEQ,
+          present -> readValue(present, component),
+          absent -> loadAbsent(absent, component));
+    } else {
+      call(code.aload(WIRE).loadConstant(component.tag()), INPUT, "signedField", CD_long, CD_int);
+      code.conversion(TypeKind.LONG, kind);
+    }
+  }
+
+  private void readValue(CodeBuilder code, Component component) {
+    if (component.shape().isGroup()) {
+      call(code.aload(WIRE), INPUT, "enterGroup", CD_void);
+    }
+    load(code, CODE, component.shape().code()).aload(WIRE).invokeinterface(CODE, "read", READ);
+    if (component.shape().isGroup()) {
+      call(code.aload(WIRE).loadConstant(component.tag()), INPUT, "leaveGroup", CD_void, CD_int);
+    }
+    call(code.aload(WIRE), INPUT, "nextTag", CD_int).pop();
+  }
+
+  private void loadAbsent(CodeBuilder code, Component component) {
+    if (component.shape() instanceof ContainerSerializer container) {
+      load(code, CD_Object, container.empty());
+    } else if (component.type().isPrimitive()) {
+      // The constructor's handle widens it to a double if need be.
+      load(code, CD_Object, 0f);
+    } else {
+      code.aconst_null();
+    }
+  }
+
+  private MethodHandle getter(Component component) {
+    try {
+      Field field = type.getDeclaredField(component.name());
+      field.setAccessible(true);
+      MethodHandle getter = MethodHandles.lookup().unreflectGetter(field);
+      return getter.asType(getter.type().erase().changeReturnType(component.carrier()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot look inside " + type, e);
+    }
+  }
+
+  private MethodHandle constructor() {
+    try {
+      Constructor<?> canonical =
+          type.getDeclaredConstructor(
+              components.stream().map(Component::type).toArray(Class<?>[]::new));
+      canonical.setAccessible(true);
+      Class<?>[] carriers = components.stream().map(Component::carrier).toArray(Class<?>[]::new);
+      return MethodHandles.lookup()
+          .unreflectConstructor(canonical)
+          .asFixedArity()
+          .asType(MethodType.methodType(Object.class, carriers));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot construct " + type, e);
+    }
+  }
+
+  private CodeBuilder load(CodeBuilder code, ClassDesc declared, Object value) {
+    constants.add(new Constant("constant" + constants.size(), declared, value));
+    return code.getstatic(generated, constants.getLast().name(), declared);
+  }
+
+  private static CodeBuilder invoke(CodeBuilder code, MethodHandle handle) {
+    return code.invokevirtual(
+        CD_MethodHandle, "invokeExact", handle.type().describeConstable().orElseThrow());
+  }
+
+  private static CodeBuilder call(
+      CodeBuilder code, ClassDesc owner, String name, ClassDesc result, ClassDesc... parameters) {
+    return code.invokevirtual(owner, name, MethodTypeDesc.of(result, parameters));
+  }
+
+  private static ClassDesc describe(Class<?> known) {
+    return known.describeConstable().orElseThrow();
+  }
+}

@@ -1,0 +1,165 @@
+package dev.piecewise.runtime.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads the wire format from part of an array, and throws {@link MalformedValue} if it is not. */
+final class WireInput {
+  private final byte[] array;
+  private final int end;
+  private int position;
+  private int tag;
+  private int depth;
+
+  WireInput(byte[] array, int offset, int length) {
+    this.array = array;
+    position = Objects.checkFromIndexSize(offset, length, array.length);
+    end = offset + length;
+  }
+
+  /** The last one that was read. */
+  int tag() {
+    return tag;
+  }
+
+  int nextTag() {
+    if (position < end && array[position] >= Tags.of(1, 0)) {
+      tag = array[position++];
+    } else {
+      tag = position == end ? Tags.NONE : longTag();
+    }
+    return tag;
+  }
+
+  private int longTag() {
+    long found = varint();
+    if (found < Tags.of(1, 0) || found > Integer.MAX_VALUE) {
+      throw new MalformedValue("a tag has no field");
+    }
+    return (int) found;
+  }
+
+  void expectTag(int field, int wireType) {
+    if (nextTag() != Tags.of(field, wireType)) {
+      throw new MalformedValue("a field is missing");
+    }
+  }
+
+  void expectEnd() {
+    if (!Tags.isEnd(nextTag())) {
+      throw new MalformedValue("a value goes on past its end");
+    }
+  }
+
+  void enterGroup() {
+    if (++depth > TypeSerializer.MAX_DEPTH) {
+      throw new MalformedValue("values are nested too deeply");
+    }
+  }
+
+  /** The last tag must be the one that ends the group. */
+  void leaveGroup(int startTag) {
+    if (tag != Tags.endOf(startTag)) {
+      throw new MalformedValue("a group does not end");
+    }
+    depth--;
+  }
+
+  long varint() {
+    long number = 0;
+    for (int at = position, shift = 0; at < end && shift < Long.SIZE; shift += 7) {
+      byte next = array[at++];
+      number |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        position = at;
+        return number;
+      }
+    }
+    throw new MalformedValue("a number does not end");
+  }
+
+  long signed() {
+    long zigzag = varint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** If the last tag is this one, reads its number and the tag after it. Otherwise it is zero. */
+  long signedField(int expectedTag) {
+    if (tag != expectedTag) {
+      return 0;
+    }
+    long number = signed();
+    nextTag();
+    return number;
+  }
+
+  int fixed32() {
+    int at = take(Integer.BYTES);
+    return (array[at] & 0xff)
+        | (array[at + 1] & 0xff) << 8
+        | (array[at + 2] & 0xff) << 16
+        | array[at + 3] << 24;
+  }
+
+  long fixed64() {
+    return Integer.toUnsignedLong(fixed32()) | (long) fixed32() << Integer.SIZE;
+  }
+
+  byte[] delimited() {
+    int at = take(varint());
+    return Arrays.copyOfRange(array, at, position);
+  }
+
+  String string() {
+    int at = take(varint());
+    return new String(array, at, position - at, UTF_8);
+  }
+
+  /** Passes over the value of the last tag. */
+  void skipValue() {
+    switch (Tags.wireType(tag)) {
+      case Tags.VARINT -> varint();
+      case Tags.FIXED32 -> take(Integer.BYTES);
+      case Tags.FIXED64 -> take(Long.BYTES);
+      case Tags.LENGTH_DELIMITED -> take(varint());
+      case Tags.START_GROUP -> {
+        int start = tag;
+        enterGroup();
+        while (!Tags.isEnd(nextTag())) {
+          skipValue();
+        }
+        leaveGroup(start);
+      }
+      default -> throw new MalformedValue("a tag has no wire type");
+    }
+  }
+
+  /** If the last tag is of this field, passes over its value and reads the tag after it. */
+  void skipField(int field) {
+    if (Tags.field(tag) == field && !Tags.isEnd(tag)) {
+      skipValue();
+      nextTag();
+    }
+  }
+
+  /** Passes over the fields that a later version has added after this one, from the last tag on. */
+  void skipFieldsAfter(int field) {
+    for (; !Tags.isEnd(tag); nextTag()) {
+      if (Tags.field(tag) <= field) {
+        throw new MalformedValue("a field is out of place, or of another type");
+      }
+      skipValue();
+    }
+  }
+
+  /** Moves past so many bytes, and returns where they begin. */
+  private int take(long bytes) {
+    if (bytes < 0 || bytes > end - position) {
+      throw new MalformedValue("a value is cut short");
+    }
+    position += (int) bytes;
+    return position - (int) bytes;
+  }
+}
