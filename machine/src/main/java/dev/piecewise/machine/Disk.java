@@ -24,6 +24,14 @@ public interface Disk {
   /** The value under a key, or null. */
   Object get(Bytes key);
 
+  /**
+   * If reading these keys would wait for the device, starts to bring them into memory, returns true,
+   * and reminds once they are there. Reminders may come in any order. No read's result depends on it.
+   */
+  default boolean prefetch(List<Bytes> keys, Object reminder) {
+    return false;
+  }
+
   /** The first {@code limit} rows from {@code from} up to but not including {@code to}. */
   List<Row> scan(Bytes from, Bytes to, int limit);
 

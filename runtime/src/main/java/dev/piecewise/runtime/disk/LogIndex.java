@@ -26,8 +26,11 @@ final class LogIndex {
   private final NavigableMap<Bytes, LogIndexLeaf> leaves =
       new TreeMap<>(Map.of(Bytes.EMPTY, new LogIndexLeaf()));
 
-  /** Takes nearly every write of a log, which is spared the search. */
-  private Map.Entry<Bytes, LogIndexLeaf> last = leaves.lastEntry();
+  /** The leaf that last grew at its end, or null. A log's next entry goes there with no search. */
+  private LogIndexLeaf tail;
+
+  /** The least key of the leaf after the tail, or null if there is none. */
+  private Bytes tailLimit;
 
   private long liveBytes;
 
@@ -61,21 +64,37 @@ final class LogIndex {
   }
 
   void put(Bytes key, ValueLocation valueLocation) {
-    Map.Entry<Bytes, LogIndexLeaf> entry =
-        key.compareTo(last.getKey()) >= 0 ? last : leaves.floorEntry(key);
-    LogIndexLeaf logIndexLeaf = entry.getValue();
-    int row = logIndexLeaf.ceiling(key);
-    if (logIndexLeaf.hasKeyAt(row, key)) {
-      liveBytes -= size(logIndexLeaf, row, row + 1);
-      logIndexLeaf.set(row, valueLocation);
-    } else {
-      logIndexLeaf.insert(row, key, valueLocation);
+    liveBytes += (long) key.length() + valueLocation.length() + ROW_OVERHEAD_BYTES + owner.length;
+    if (tail == null || !tail.endsBefore(key) || (tailLimit != null && key.compareTo(tailLimit) >= 0)) {
+      searchAndPut(key, valueLocation);
+      return;
     }
-    liveBytes += size(logIndexLeaf, row, row + 1);
-    if (logIndexLeaf.size() >= LogIndexLeaf.MAX_ROWS) {
-      leaves.put(entry.getKey(), logIndexLeaf.splitOffLowerHalf());
-      leaves.put(logIndexLeaf.key(0), logIndexLeaf);
-      last = leaves.lastEntry();
+    if (tail.size() == LogIndexLeaf.MAX_ROWS) {
+      tail = tail.emptyWithSameRoom();
+      leaves.put(key, tail);
+    }
+    tail.insert(tail.size(), key, valueLocation);
+  }
+
+  private void searchAndPut(Bytes key, ValueLocation valueLocation) {
+    Map.Entry<Bytes, LogIndexLeaf> entry = leaves.floorEntry(key);
+    LogIndexLeaf leaf = entry.getValue();
+    int row = leaf.ceiling(key);
+    if (leaf.hasKeyAt(row, key)) {
+      liveBytes -= size(leaf, row, row + 1);
+      leaf.set(row, valueLocation);
+      return;
+    }
+    leaf.insert(row, key, valueLocation);
+    if (leaf.size() > LogIndexLeaf.MAX_ROWS) {
+      // Just after the new row, so that a run of rising keys comes to end a leaf.
+      int split = Math.clamp(row + 1, leaf.size() / 2, leaf.size() - 1);
+      leaves.put(entry.getKey(), leaf.splitOffBelow(split));
+      leaves.put(leaf.key(0), leaf);
+      tail = null;
+    } else if (row == leaf.size() - 1) {
+      tail = leaf;
+      tailLimit = leaves.higherKey(key);
     }
   }
 
@@ -95,7 +114,7 @@ final class LogIndex {
         each.remove();
       }
     }
-    last = leaves.lastEntry();
+    tail = null;
   }
 
   synchronized long liveBytes() {

@@ -10,7 +10,6 @@ import java.util.Arrays;
 final class LogIndexLeaf {
   static final int MAX_ROWS = 128;
 
-  private static final int TAIL_ROWS = 4;
   private static final int KEY_END = 0;
   private static final int OFFSET = 1;
   private static final int LENGTH = 2;
@@ -30,10 +29,6 @@ final class LogIndexLeaf {
   int ceiling(Bytes key) {
     int low = 0;
     int high = size;
-    // Logs grow at the end, which is also the part that is still in the processor's cache.
-    if (size > TAIL_ROWS && compare(size - TAIL_ROWS, key) < 0) {
-      low = size - TAIL_ROWS + 1;
-    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compare(middle, key) < 0) {
@@ -43,6 +38,10 @@ final class LogIndexLeaf {
       }
     }
     return low;
+  }
+
+  boolean endsBefore(Bytes key) {
+    return size > 0 && compare(size - 1, key) < 0;
   }
 
   boolean hasKeyAt(int row, Bytes key) {
@@ -99,10 +98,18 @@ final class LogIndexLeaf {
     Arrays.fill(blocks, size, size + to - from, null);
   }
 
-  /** Moves the lower half of the rows to a new leaf, with no room to spare, and returns it. */
-  LogIndexLeaf splitOffLowerHalf() {
+  LogIndexLeaf emptyWithSameRoom() {
+    var next = new LogIndexLeaf();
+    next.keys = new byte[keyStart(size)];
+    next.numbers = new int[size * NUMBERS];
+    next.blocks = new LogBlock[size];
+    return next;
+  }
+
+  /** Moves the rows below one to a new leaf, with no room to spare, and returns it. */
+  LogIndexLeaf splitOffBelow(int row) {
     var lower = new LogIndexLeaf();
-    lower.size = size / 2;
+    lower.size = row;
     lower.keys = Arrays.copyOf(keys, keyStart(lower.size));
     lower.numbers = Arrays.copyOf(numbers, lower.size * NUMBERS);
     lower.blocks = Arrays.copyOf(blocks, lower.size);
@@ -113,6 +120,10 @@ final class LogIndexLeaf {
   /** Moves a row and all after it to another row, with their keys starting at another byte. */
   private void shift(int row, int toRow, int toByte) {
     int count = size - row;
+    if (count == 0) {
+      size = toRow;
+      return;
+    }
     int fromByte = keyStart(row);
     System.arraycopy(keys, fromByte, keys, toByte, keyStart(size) - fromByte);
     System.arraycopy(blocks, row, blocks, toRow, count);

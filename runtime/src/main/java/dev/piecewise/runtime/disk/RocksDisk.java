@@ -12,12 +12,18 @@ import java.util.function.Supplier;
  * One machine's view of the node's RocksDB.
  *
  * @param flusher has a reminder delivered once the rows so far are flushed
+ * @param reminders has one delivered now, from any thread
  */
-record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> flusher)
+record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> flusher, Consumer<Object> reminders)
     implements Disk {
   @Override
   public Object get(Bytes key) {
     return rows.get(key);
+  }
+
+  @Override
+  public boolean prefetch(List<Bytes> keys, Object reminder) {
+    return rows.prefetch(keys, () -> reminders.accept(reminder));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -27,8 +28,9 @@ import org.rocksdb.WriteBatch;
  */
 final class RocksRows {
   private static final int MOST_RANGES = 32;
+  private static final int MOST_UNINDEXED_BYTES = 32 << 10;
 
-  /** A scan looks at every row of the open table, so scans that keep coming have it spilled. */
+  /** A scan looks at many rows of the open table, so scans that keep coming have it spilled. */
   private static final int MOST_SCANNED_BYTES = 8 << 20;
 
   private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
@@ -39,6 +41,7 @@ final class RocksRows {
       Codec codec,
       WriteBufferFlusher spiller,
       SpaceReclaimer reclaimer,
+      RocksReader reader,
       PagePool pages,
       IntSupplier share) {}
 
@@ -51,6 +54,13 @@ final class RocksRows {
 
   private final AtomicReference<long[]> spareIndex = new AtomicReference<>();
 
+  /**
+   * The latest writes, packed, which the open table lacks. A read enters them. So a follower does
+   * that for many at a time, which misses the processor's cache far less.
+   */
+  private byte[] unindexed = {};
+
+  private int unindexedBytes;
   private WriteBuffer open;
   private long scannedBytes;
 
@@ -68,26 +78,41 @@ final class RocksRows {
     return shared.families.find(owner);
   }
 
-  synchronized Object get(Bytes key) {
+  Object get(Bytes key) {
+    byte[] value = findInMemory(key);
+    if (value == null) {
+      value = shared.reader.read(family(), key);
+    }
+    return value.length == 0 ? null : shared.codec.decode(value);
+  }
+
+  /** As {@link Disk#prefetch}. */
+  boolean prefetch(List<Bytes> keys, Runnable done) {
+    if (!shared.reader.isSlow()) {
+      return false;
+    }
+    List<Bytes> cold = keys.stream().filter(key -> findInMemory(key) == null).toList();
+    if (!cold.isEmpty()) {
+      shared.reader.load(family(), cold, done);
+    }
+    return !cold.isEmpty();
+  }
+
+  /** The value, which is empty if there is none, or null if only a file can tell. */
+  private synchronized byte[] findInMemory(Bytes key) {
+    index();
     byte[] value = open.find(key);
     for (var older = sealed.iterator(); value == null && older.hasNext(); ) {
       value = older.next().find(key);
     }
-    try {
-      ColumnFamilyHandle family = value == null ? family() : null;
-      if (family != null) {
-        value = shared.families.database.get(family, key.unwrap());
-      }
-    } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
-    }
-    return value == null || value.length == 0 ? null : shared.codec.decode(value);
+    return value != null ? value : shared.reader.readCached(family(), key);
   }
 
   synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
     if (from.compareTo(to) >= 0 || limit == 0) {
       return List.of();
     }
+    index();
     // Tables first: one that is spilled meanwhile is then seen twice, and not missed.
     var tables = new ArrayList<>(sealed);
     tables.addFirst(open);
@@ -107,7 +132,7 @@ final class RocksRows {
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
     }
-    scannedBytes += open.bytes();
+    scannedBytes += open.bytesAround(from, to);
     if (scannedBytes >= MOST_SCANNED_BYTES) {
       seal();
     }
@@ -117,15 +142,36 @@ final class RocksRows {
   /** All of them together are one write. */
   synchronized void write(PackedChanges... parts) {
     for (PackedChanges part : parts) {
-      part.visit(open);
+      defer(part);
     }
-    if (open.bytes() >= fullAt * shared.share.getAsInt() || open.ranges().size() >= MOST_RANGES) {
+    if (open.bytes() + unindexedBytes >= fullAt * shared.share.getAsInt() || open.ranges().size() >= MOST_RANGES) {
       seal();
     }
   }
 
+  private void defer(PackedChanges changes) {
+    byte[] bytes = changes.bytes();
+    int end = unindexedBytes + bytes.length;
+    if (end > MOST_UNINDEXED_BYTES) {
+      index();
+      changes.visit(open);
+      return;
+    }
+    if (end > unindexed.length) {
+      unindexed = Arrays.copyOf(unindexed, Math.min(MOST_UNINDEXED_BYTES, 2 * end));
+    }
+    System.arraycopy(bytes, 0, unindexed, unindexedBytes, bytes.length);
+    unindexedBytes = end;
+  }
+
+  private void index() {
+    PackedChanges.visit(unindexed, unindexedBytes, open);
+    unindexedBytes = 0;
+  }
+
   /** Whatever the spiller is asked to do after this finds all the writes so far in RocksDB. */
   synchronized void seal() {
+    index();
     if (open.isEmpty()) {
       return;
     }
@@ -159,18 +205,15 @@ final class RocksRows {
   /** A read that began while a table was still among the sealed may be looking at it. */
   private synchronized void awaitReaders() {}
 
-  /** The ranges go first: any survivor within them was written after them. */
   private void spill(WriteBuffer writeBuffer) {
-    try (var batch = new WriteBatch(writeBuffer.bytes())) {
+    try {
       ColumnFamilyHandle family = shared.families.findOrMake(owner);
-      boolean erased = false;
-      for (WriteBuffer.Range range : writeBuffer.ranges()) {
-        erased |= range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0;
-        batch.deleteRange(family, range.from().unwrap(), range.to().unwrap());
+      var builder = new WriteBatchBuilder(family.getID(), writeBuffer.bytes());
+      writeBuffer.visit(builder);
+      try (WriteBatch batch = builder.build()) {
+        shared.families.database.write(shared.families.options.writing, batch);
       }
-      writeBuffer.forEachSurvivor((key, value) -> add(batch, family, key, value));
-      shared.families.database.write(shared.families.options.writing, batch);
-      if (erased) {
+      if (writeBuffer.ranges().stream().anyMatch(RocksRows::coversEverything)) {
         shared.reclaimer.erased(family);
       }
     } catch (RocksDBException e) {
@@ -178,15 +221,7 @@ final class RocksRows {
     }
   }
 
-  private static void add(WriteBatch batch, ColumnFamilyHandle family, byte[] key, byte[] value) {
-    try {
-      if (value.length == 0) {
-        batch.delete(family, key);
-      } else {
-        batch.put(family, key, value);
-      }
-    } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
-    }
+  private static boolean coversEverything(WriteBuffer.Range range) {
+    return range.from().length() == 0 && range.to().compareTo(LAST_LETTER) > 0;
   }
 }

@@ -66,6 +66,7 @@ public final class RocksStore implements DiskStore {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final WriteBufferFlusher writeBufferFlusher;
   private final SpaceReclaimer spaceReclaimer;
+  private final RocksReader reader;
   private final BackgroundThread flushing;
 
   /**
@@ -86,12 +87,14 @@ public final class RocksStore implements DiskStore {
     database = columnFamilies.database;
     writeBufferFlusher = new WriteBufferFlusher(memtableBytes, onFailure);
     spaceReclaimer = new SpaceReclaimer(database, onFailure);
+    reader = new RocksReader(database, onFailure);
     shared =
         new RocksRows.Shared(
             columnFamilies,
             codec,
             writeBufferFlusher,
             spaceReclaimer,
+            reader,
             new PagePool(memtableBytes),
             this::share);
     flushing =
@@ -113,7 +116,7 @@ public final class RocksStore implements DiskStore {
   public Disk disk(String owner, Consumer<Object> synced) {
     RocksRows rows = owners.computeIfAbsent(owner, _ -> new RocksRows(owner, shared));
     return new RocksDisk(
-        rows, encoders::get, reminder -> flush(List.of(rows), () -> synced.accept(reminder)));
+        rows, encoders::get, reminder -> flush(List.of(rows), () -> synced.accept(reminder)), synced);
   }
 
   /** The rest of the name of each owner that begins so, and has ever stored a row. */
@@ -158,8 +161,8 @@ public final class RocksStore implements DiskStore {
   }
 
   @Override
-  public void verify(Scrubber.Reader reader) throws IOException {
-    RocksFiles.verify(database, folder, reader);
+  public void verify(Scrubber.Reader files) throws IOException {
+    RocksFiles.verify(database, folder, files);
   }
 
   private void flushOnRequest(Duration pause)
@@ -207,6 +210,7 @@ public final class RocksStore implements DiskStore {
     waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
     spaceReclaimer.close();
+    reader.close();
     try (options;
         columnFamilies) {
       if (spilled && !flushing.hasFailed()) {

@@ -1,16 +1,19 @@
 package dev.piecewise.runtime.disk;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.runtime.codec.PackedChanges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Rows as bytes in a few arrays, so that the collector has nothing to trace and growing copies
- * nothing. A row is known by its <em>place</em>, which is higher for each later one.
+ * nothing. A row is known by its <em>place</em>. The keys in one array have the same first byte, so a
+ * range of one kind of row is found without looking at the others.
  *
  * <p>Each row is the length of its key, the room for its value, the length of that, and the bytes.
  */
@@ -22,6 +25,7 @@ final class RowArena {
   private static final int LENGTH_AT = 2 * Integer.BYTES;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int DISCARDED = -1;
+  private static final int LEAST_PAGE_BYTES = 512;
 
   /** A place is an array's number above an offset. A longer row has an array to itself. */
   private static final int OFFSET_BITS = PagePool.BITS;
@@ -31,6 +35,12 @@ final class RowArena {
 
   /** How much of each page holds rows. */
   private int[] filled = {0};
+
+  /** The first byte of the keys in each page. */
+  private int[] prefixes = {0};
+
+  /** For each first byte, the page that takes its next row. */
+  private final int[] openPages = new int[1 << Byte.SIZE];
 
   private int last;
   private int bytes;
@@ -52,26 +62,19 @@ final class RowArena {
     return bytes;
   }
 
-  /** Above the place of every row so far, and of no later one. */
-  int end() {
-    return (last << OFFSET_BITS) + Math.min(filled[last], PagePool.BYTES);
-  }
-
   /** The value follows the key. Returns the row's place. */
   int add(byte[] source, int keyAt, int keyLength, int valueLength) {
     // Whole words, which also leaves a number some room to grow.
     int size = (HEADER_BYTES + keyLength + valueLength + 3) & ~3;
-    if (size > pages[last].length - filled[last]) {
-      addPage(Math.max(size, Math.clamp(bytes, 1 << 10, PagePool.BYTES)));
-    }
-    byte[] page = pages[last];
-    int at = filled[last];
+    int number = pageFor(keyLength == 0 ? 0 : source[keyAt] & 0xff, size);
+    byte[] page = pages[number];
+    int at = filled[number];
     INT.set(page, at, keyLength);
     INT.set(page, at + ROOM_AT, size - HEADER_BYTES - keyLength);
     INT.set(page, at + LENGTH_AT, valueLength);
     System.arraycopy(source, keyAt, page, at + HEADER_BYTES, keyLength + valueLength);
-    filled[last] += size;
-    return last << OFFSET_BITS | at;
+    filled[number] += size;
+    return number << OFFSET_BITS | at;
   }
 
   /** Gives a row another value, if there is room for it. */
@@ -90,20 +93,70 @@ final class RowArena {
     INT.set(pageOf(row), offsetOf(row) + LENGTH_AT, DISCARDED);
   }
 
-  /** The rows that pass a test and have not been discarded, oldest first. */
-  IntArrayList select(IntPredicate wanted) {
+  boolean isDiscarded(int row) {
+    return (int) INT.get(pageOf(row), offsetOf(row) + LENGTH_AT) == DISCARDED;
+  }
+
+  /** The rows in a range that have not been discarded, in no order. The range is not empty. */
+  IntArrayList within(Bytes from, Bytes to) {
+    IntArrayList rows = rowsOf(pagesAround(from, to));
+    rows.removeIf((int row) -> compare(row, from) < 0 || compare(row, to) >= 0);
+    return rows;
+  }
+
+  /** Visits the rows that have not been discarded, in the order of their keys. */
+  void visitInOrder(PackedChanges.Visitor visitor) {
+    long[] rows = rowsOf(IntStream.rangeClosed(0, last)).intStream().asLongStream().toArray();
+    long[] heads = Arrays.stream(rows).map(row -> headOf((int) row)).toArray();
+    LongArrays.radixSort(heads, rows);
+    for (int from = 0, to = 1; from < rows.length; to++) {
+      if (to == rows.length || heads[to] != heads[from]) {
+        LongArrays.quickSort(rows, from, to, (a, b) -> compare((int) a, (int) b));
+        from = to;
+      }
+    }
+    for (long row : rows) {
+      byte[] page = pageOf((int) row);
+      int at = offsetOf((int) row);
+      visitor.row(page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
+    }
+  }
+
+  /** How much {@link #within} looks at. */
+  int bytesAround(Bytes from, Bytes to) {
+    return pagesAround(from, to).map(number -> filled[number]).sum();
+  }
+
+  private IntStream pagesAround(Bytes from, Bytes to) {
+    int least = from.length() == 0 ? 0 : from.at(0);
+    int most = to.length() == 1 ? to.at(0) - 1 : to.at(0);
+    return IntStream.rangeClosed(0, last).filter(it -> least <= prefixes[it] && prefixes[it] <= most);
+  }
+
+  private IntArrayList rowsOf(IntStream pageNumbers) {
     var rows = new IntArrayList();
-    for (int number = 0; number <= last; number++) {
+    for (int number : pageNumbers.toArray()) {
       byte[] page = pages[number];
-      for (int at = 0; at < filled[number]; ) {
-        int row = number << OFFSET_BITS | at;
-        if ((int) INT.get(page, at + LENGTH_AT) != DISCARDED && wanted.test(row)) {
-          rows.add(row);
+      int end = filled[number];
+      for (int at = 0; at < end; at = keyEnd(page, at) + (int) INT.get(page, at + ROOM_AT)) {
+        if ((int) INT.get(page, at + LENGTH_AT) != DISCARDED) {
+          rows.add(number << OFFSET_BITS | at);
         }
-        at = keyEnd(page, at) + (int) INT.get(page, at + ROOM_AT);
       }
     }
     return rows;
+  }
+
+  /** The first eight bytes of a row's key, as a number that sorts as they do. */
+  private long headOf(int row) {
+    byte[] page = pageOf(row);
+    int start = offsetOf(row) + HEADER_BYTES;
+    int end = keyEnd(page, offsetOf(row));
+    long head = 0;
+    for (int at = start; at < start + Long.BYTES; at++) {
+      head = head << Byte.SIZE | (at < end ? page[at] & 0xff : 0);
+    }
+    return head ^ Long.MIN_VALUE;
   }
 
   byte[] keyAt(int row) {
@@ -133,13 +186,23 @@ final class RowArena {
     return Arrays.compareUnsigned(page, at + HEADER_BYTES, keyEnd(page, at), key, from, to);
   }
 
-  private void addPage(int size) {
+  /** The number of a page for keys with this first byte, that has so much room. */
+  private int pageFor(int prefix, int room) {
+    int open = openPages[prefix];
+    if (room <= pages[open].length - filled[open]) {
+      return open;
+    }
     if (++last == pages.length) {
       pages = Arrays.copyOf(pages, 2 * last);
       filled = Arrays.copyOf(filled, 2 * last);
+      prefixes = Arrays.copyOf(prefixes, 2 * last);
     }
+    int size = Math.max(room, Math.clamp(2L * pages[open].length, LEAST_PAGE_BYTES, PagePool.BYTES));
     pages[last] = supply.take(size);
+    prefixes[last] = prefix;
+    openPages[prefix] = last;
     bytes = Math.addExact(bytes, size);
+    return last;
   }
 
   private byte[] pageOf(int row) {

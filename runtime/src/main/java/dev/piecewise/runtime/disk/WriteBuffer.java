@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * A write-back table: the latest change to each row that RocksDB has yet to get. It lasts from one
@@ -23,8 +22,8 @@ final class WriteBuffer implements PackedChanges.Visitor {
 
   private static final int LEAST_SLOTS = 64;
 
-  /** A deleted range, which hides the rows that were added before {@code place}. */
-  record Range(Bytes from, Bytes to, int place) {
+  /** A deleted range, which hides older tables' rows. Any that this one has there are later. */
+  record Range(Bytes from, Bytes to) {
     boolean covers(Bytes key) {
       return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
     }
@@ -38,8 +37,6 @@ final class WriteBuffer implements PackedChanges.Visitor {
 
   private int keys;
 
-  /** A row before this place may lie under a range, so it is replaced and not overwritten. */
-  private int overwritableFrom;
 
   /**
    * Growing the index holds up the caller, so it starts with room for so many keys.
@@ -77,7 +74,7 @@ final class WriteBuffer implements PackedChanges.Visitor {
     int hash = hash(bytes, keyAt, keyAt + keyLength);
     int slot = slotFor(hash, bytes, keyAt, keyAt + keyLength);
     int old = (int) slots[slot] - 1;
-    if (old >= overwritableFrom && rows.overwrite(old, bytes, keyAt + keyLength, valueLength)) {
+    if (old >= 0 && rows.overwrite(old, bytes, keyAt + keyLength, valueLength)) {
       return;
     }
     slots[slot] =
@@ -92,8 +89,8 @@ final class WriteBuffer implements PackedChanges.Visitor {
   @Override
   public void deleteRange(Bytes from, Bytes to) {
     if (from.compareTo(to) < 0) {
-      overwritableFrom = rows.end();
-      ranges.add(new Range(from, to, overwritableFrom));
+      rows.within(from, to).forEach((int row) -> rows.discard(row));
+      ranges.add(new Range(from, to));
     }
   }
 
@@ -105,12 +102,15 @@ final class WriteBuffer implements PackedChanges.Visitor {
   byte[] find(Bytes key) {
     int hash = hash(key.unwrap(), 0, key.length());
     int row = (int) slots[slotFor(hash, key.unwrap(), 0, key.length())] - 1;
-    for (int i = ranges.size() - 1; i >= 0 && ranges.get(i).place() > row; i--) {
+    if (row >= 0) {
+      return rows.isDiscarded(row) ? DELETED : rows.valueAt(row);
+    }
+    for (int i = 0; i < ranges.size(); i++) {
       if (ranges.get(i).covers(key)) {
         return DELETED;
       }
     }
-    return row < 0 ? null : rows.valueAt(row);
+    return null;
   }
 
   /** The keys within a range, for a scan. They are put in order only as far as they are taken. */
@@ -131,27 +131,18 @@ final class WriteBuffer implements PackedChanges.Visitor {
   }
 
   Keys keysWithin(Bytes from, Bytes to) {
-    return new Keys(rows.select(row -> isWithin(row, from, to) && !isHidden(row)));
+    return new Keys(rows.within(from, to));
   }
 
-  /** Gives each key and its value in key order, unless a later range has deleted it. */
-  void forEachSurvivor(BiConsumer<byte[], byte[]> action) {
-    IntArrayList survivors = rows.select(row -> !isHidden(row));
-    survivors.sort(rows::compare);
-    survivors.forEach(row -> action.accept(rows.keyAt(row), rows.valueAt(row)));
+  /** Gives changes with the same effect as all of its own: the ranges, and then the rows in order. */
+  void visit(PackedChanges.Visitor visitor) {
+    ranges.forEach(range -> visitor.deleteRange(range.from(), range.to()));
+    rows.visitInOrder(visitor);
   }
 
-  private boolean isHidden(int row) {
-    for (int i = ranges.size() - 1; i >= 0 && ranges.get(i).place() > row; i--) {
-      if (isWithin(row, ranges.get(i).from(), ranges.get(i).to())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isWithin(int row, Bytes from, Bytes to) {
-    return rows.compare(row, from) >= 0 && rows.compare(row, to) < 0;
+  /** How much a scan of a range has to look at. */
+  int bytesAround(Bytes from, Bytes to) {
+    return rows.bytesAround(from, to);
   }
 
   private void growIndex() {

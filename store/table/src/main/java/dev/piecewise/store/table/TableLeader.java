@@ -17,6 +17,9 @@ import java.util.List;
  * the rest, and would answer from a table that never existed.
  */
 final class TableLeader {
+  /** Reminds that a read will not hold up the other machines of this thread. */
+  record Prefetched(Table.Read read) {}
+
   /** The id of the reign's own confirmation. The client's come after it. */
   private static final long PROOF = 1;
 
@@ -27,8 +30,11 @@ final class TableLeader {
   private long written;
   private Table.ChangeMembers wanted;
 
-  /** No longer than the client's window of unanswered queries, and empty once proven. */
+  /** No longer than the client's window of unanswered queries. */
   private final List<Table.Query> waiting = new ArrayList<>();
+
+  /** Those of them whose rows are being brought into memory. */
+  private final List<Table.Query> prefetching = new ArrayList<>();
 
   TableLeader(long number, LeadershipStart start, Context context) {
     this.number = number;
@@ -55,8 +61,14 @@ final class TableLeader {
             context);
       }
 
-      case Table.Query query when proven -> answer(query, table, context);
-      case Table.Query query -> waiting.add(query);
+      case Table.Query query -> {
+        if (query instanceof Table.Read read && context.disk().prefetch(read.keys(), new Prefetched(read))) {
+          context.mark("cold read");
+          prefetching.add(read);
+        }
+        waiting.add(query);
+        answerInOrder(table, context);
+      }
       case Table.Closed _ -> throw new UnexpectedInput("Closed answers Closing");
       case Table.ConfirmLeadership confirmLeadership ->
           ask(new Log.ConfirmLeadership(number, PROOF + confirmLeadership.number()), context);
@@ -78,8 +90,7 @@ final class TableLeader {
   void confirmed(Log.LeadershipConfirmed leadershipConfirmed, StoredTable table, Context context) {
     Require.ofSender(leadershipConfirmed.reign() == number, "only the current reign is confirmed");
     proven = true;
-    waiting.forEach(query -> answer(query, table, context));
-    waiting.clear();
+    answerInOrder(table, context);
     if (leadershipConfirmed.id() > PROOF) {
       reply(new Table.LeadershipConfirmed(number, leadershipConfirmed.id() - PROOF), context);
     }
@@ -100,8 +111,16 @@ final class TableLeader {
     }
   }
 
-  private void answer(Table.Query query, StoredTable table, Context context) {
-    reply(new Table.Rows(number, query.id(), table.answer(query, context.disk())), context);
+  void prefetched(Table.Read read, StoredTable table, Context context) {
+    prefetching.remove(read);
+    answerInOrder(table, context);
+  }
+
+  private void answerInOrder(StoredTable table, Context context) {
+    while (proven && !waiting.isEmpty() && !prefetching.contains(waiting.getFirst())) {
+      Table.Query query = waiting.removeFirst();
+      reply(new Table.Rows(number, query.id(), table.answer(query, context.disk())), context);
+    }
   }
 
   private static void ask(Log.Request request, Context context) {

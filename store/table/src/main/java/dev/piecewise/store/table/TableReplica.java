@@ -128,6 +128,11 @@ public final class TableReplica implements Machine<Object> {
       case SnapshotReceiver.Overdue() -> snapshotReceiver.ask(context);
       case SnapshotReceiver.BurstDue() -> snapshotReceiver.onBurstDue(context);
       case ReadyToOpen() -> open(context);
+      case TableLeader.Prefetched(var read) -> {
+        if (tableLeader != null) {
+          tableLeader.prefetched(read, table, context);
+        }
+      }
       default -> Machine.super.remind(reminder, context);
     }
   }
