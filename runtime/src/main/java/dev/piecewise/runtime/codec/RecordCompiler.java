@@ -26,12 +26,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Generates the class that writes and reads one record, with a few instructions for each component.
- * It reaches the record through constant method handles, so the record need not be public.
+ * A record that it has no access to is reached through method handles, which is slower.
  */
 final class RecordCompiler {
   private static final ClassDesc OUTPUT = describe(WireOutput.class);
@@ -50,12 +51,17 @@ final class RecordCompiler {
 
   private final Class<?> type;
   private final List<Component> components;
+  private final boolean isDirect;
   private final ClassDesc generated;
   private final List<Constant> constants = new ArrayList<>();
 
   RecordCompiler(Class<?> type, List<Component> components) {
     this.type = type;
     this.components = components;
+    isDirect =
+        isAccessible(type)
+            && components.stream()
+                .allMatch(it -> it.type().isPrimitive() ? it.carrier().isPrimitive() : isAccessible(it.type()));
     generated = ClassDesc.of(CODE.packageName(), type.getSimpleName() + "$Code");
   }
 
@@ -102,9 +108,8 @@ final class RecordCompiler {
     for (Component component : components) {
       TypeKind kind = TypeKind.from(component.carrier());
       int value = code.allocateLocal(kind);
-      MethodHandle getter = getter(component);
-      load(code, CD_MethodHandle, getter).aload(RECORD);
-      invoke(code, getter).storeLocal(kind, value);
+      get(code, component);
+      code.storeLocal(kind, value);
       if (kind == TypeKind.REFERENCE) {
         code.aload(value).ifThen(Opcode.IFNONNULL, then -> writeValue(then, component, value));
       } else {
@@ -145,12 +150,8 @@ final class RecordCompiler {
       code.storeLocal(kind, values[i]);
     }
     call(code.aload(WIRE).loadConstant(field), INPUT, "skipFieldsAfter", CD_void, CD_int);
-    MethodHandle constructor = constructor();
-    load(code, CD_MethodHandle, constructor);
-    for (int i = 0; i < values.length; i++) {
-      code.loadLocal(TypeKind.from(components.get(i).carrier()), values[i]);
-    }
-    invoke(code, constructor).areturn();
+    construct(code, values);
+    code.areturn();
   }
 
   private void readComponent(CodeBuilder code, Component component, TypeKind kind) {
@@ -186,6 +187,46 @@ final class RecordCompiler {
     } else {
       code.aconst_null();
     }
+  }
+
+  private void get(CodeBuilder code, Component component) {
+    if (isDirect) {
+      code.aload(RECORD).checkcast(describe(type));
+      call(code, describe(type), component.name(), describe(component.type()));
+    } else {
+      MethodHandle getter = getter(component);
+      invoke(load(code, CD_MethodHandle, getter).aload(RECORD), getter);
+    }
+  }
+
+  private void construct(CodeBuilder code, int[] values) {
+    if (isDirect) {
+      code.new_(describe(type)).dup();
+      loadAll(code, values);
+      List<ClassDesc> parameters = components.stream().map(it -> describe(it.type())).toList();
+      code.invokespecial(describe(type), INIT_NAME, MethodTypeDesc.of(CD_void, parameters));
+    } else {
+      MethodHandle constructor = constructor();
+      loadAll(load(code, CD_MethodHandle, constructor), values);
+      invoke(code, constructor);
+    }
+  }
+
+  private void loadAll(CodeBuilder code, int[] values) {
+    for (int i = 0; i < values.length; i++) {
+      Component component = components.get(i);
+      code.loadLocal(TypeKind.from(component.carrier()), values[i]);
+      if (isDirect && !component.type().isPrimitive()) {
+        code.checkcast(describe(component.type()));
+      }
+    }
+  }
+
+  /** Whether generated code may name this class. */
+  private static boolean isAccessible(Class<?> named) {
+    ClassLoader loader = named.getClassLoader();
+    return Modifier.isPublic(named.getModifiers())
+        && (loader == null || loader.equals(RecordCompiler.class.getClassLoader()));
   }
 
   private MethodHandle getter(Component component) {

@@ -1,12 +1,13 @@
 package dev.piecewise.runtime.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,25 +30,44 @@ record BlockFooter(
 
   private static final int TRAILER_BYTES = 16;
 
-  byte[] encode(long stamp) throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    var out = new DataOutputStream(bytes);
-    out.writeLong(oldestNeeded);
-    out.writeInt(writes.size());
-    for (Write write : writes) {
-      out.writeUTF(write.owner);
-      out.writeInt(write.length);
-      out.writeInt(write.checksum);
+  /** Makes the footers of one segment's blocks, in their order. */
+  @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is a whole array.
+  static final class Builder {
+    private ByteBuffer writes = ByteBuffer.allocate(0);
+    private ByteBuffer owners = ByteBuffer.allocate(0);
+    private int count;
+    private long previousStart;
+    private int previousCount;
+    private byte[] previousOwners = {};
+
+    /** Notes the block's next write. */
+    void add(byte[] block, int ownerAt, int ownerLength, int length, int checksum) {
+      int bytes = Short.BYTES + ownerLength + 2 * Integer.BYTES;
+      owners = withRoom(owners, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
+      writes = withRoom(writes, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
+      writes.putInt(length).putInt(checksum);
     }
-    out.writeLong(previousStart);
-    out.writeInt(previousOwners.size());
-    for (String owner : previousOwners) {
-      out.writeUTF(owner);
+
+    byte[] finish(long start, long oldestNeeded, long stamp) {
+      int size = 2 * (Long.BYTES + Integer.BYTES) + writes.position() + previousOwners.length;
+      ByteBuffer footer = ByteBuffer.allocate(size + TRAILER_BYTES);
+      footer.putLong(oldestNeeded).putInt(count).put(writes.flip());
+      footer.putLong(previousStart).putInt(previousCount).put(previousOwners).putInt(size);
+      footer.putInt(Segment.checksum(footer.array(), 0, footer.position())).putLong(~stamp);
+      previousStart = start;
+      previousCount = count;
+      previousOwners = Arrays.copyOf(owners.array(), owners.position());
+      count = 0;
+      writes.clear();
+      owners.clear();
+      return footer.array();
     }
-    out.writeInt(bytes.size());
-    out.writeInt(Segment.checksum(bytes.toByteArray(), 0, bytes.size()));
-    out.writeLong(~stamp);
-    return bytes.toByteArray();
+
+    private static ByteBuffer withRoom(ByteBuffer buffer, int bytes) {
+      return bytes <= buffer.remaining()
+          ? buffer
+          : ByteBuffer.allocate(2 * (buffer.position() + bytes)).put(buffer.flip());
+    }
   }
 
   /** Whether a block, of at least a page, ends with a label that is as it was written. */
@@ -72,13 +92,17 @@ record BlockFooter(
     long oldestNeeded = in.readLong();
     var writes = new ArrayList<Write>();
     for (int left = in.readInt(); left > 0; left--) {
-      writes.add(new Write(in.readUTF(), in.readInt(), in.readInt()));
+      writes.add(new Write(readOwner(in), in.readInt(), in.readInt()));
     }
     long previousStart = in.readLong();
     var previousOwners = new HashSet<String>();
     for (int left = in.readInt(); left > 0; left--) {
-      previousOwners.add(in.readUTF());
+      previousOwners.add(readOwner(in));
     }
     return new BlockFooter(oldestNeeded, writes, previousStart, previousOwners);
+  }
+
+  private static String readOwner(DataInputStream in) throws IOException {
+    return new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
   }
 }

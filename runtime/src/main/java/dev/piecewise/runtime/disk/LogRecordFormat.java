@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piecewise.machine.Bytes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -68,16 +66,16 @@ final class LogRecordFormat {
   }
 
   /** Divides a block's payload where each write begins. It leaves judging the parts to a replay. */
-  static List<BlockFooter.Write> writesIn(byte[] block, int from, int to) {
-    var writes = new ArrayList<BlockFooter.Write>();
+  static void forEachWrite(byte[] block, int from, int to, BlockFooter.Builder footer) {
     ByteBuffer parts = ByteBuffer.wrap(block, from, to - from);
     while (parts.hasRemaining()) {
       int start = parts.position();
-      String owner = "";
+      int ownerAt = start;
+      int ownerLength = 0;
       try {
         parts.get();
-        int name = skipString(parts);
-        owner = new String(block, name, parts.position() - name, UTF_8);
+        ownerAt = skipString(parts);
+        ownerLength = parts.position() - ownerAt;
         skipString(parts);
         while (parts.hasRemaining() && block[parts.position()] != OWNER) {
           parts.get();
@@ -88,9 +86,8 @@ final class LogRecordFormat {
         parts.position(to);
       }
       int end = parts.position();
-      writes.add(new BlockFooter.Write(owner, end - start, Segment.checksum(block, start, end)));
+      footer.add(block, ownerAt, ownerLength, end - start, Segment.checksum(block, start, end));
     }
-    return writes;
   }
 
   /** Applies whole writes, whose checksum holds. They are a view of their block's array. */

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
@@ -71,10 +70,7 @@ final class Segment {
   /** Where the last block that was read back begins. */
   private long lastRead = PAGE_BYTES;
 
-  /** Of the last block that was appended, for the label of the next. */
-  private long lastStart;
-
-  private Set<String> lastOwners = Set.of();
+  private final BlockFooter.Builder footers = new BlockFooter.Builder();
 
   private Segment(
       Path path, FileChannel file, long sequence, long salt, long previousEnd, String claim) {
@@ -339,9 +335,8 @@ final class Segment {
   /** Gives a block its header and label, and writes it. Only the array's payload is kept. */
   void append(byte[] buffer, int length, long oldestNeeded) throws IOException {
     long start = end;
-    List<BlockFooter.Write> writes = LogRecordFormat.writesIn(buffer, BLOCK_HEADER_BYTES, length);
-    byte[] label =
-        new BlockFooter(oldestNeeded, writes, lastStart, lastOwners).encode(stampAt(start));
+    LogRecordFormat.forEachWrite(buffer, BLOCK_HEADER_BYTES, length, footers);
+    byte[] label = footers.finish(start, oldestNeeded, stampAt(start));
     int size = padded(length + label.length);
     byte[] block = size <= buffer.length ? buffer : Arrays.copyOf(buffer, size);
     Arrays.fill(block, length, size - label.length, (byte) 0);
@@ -351,8 +346,6 @@ final class Segment {
     bytes.putInt(CHECKSUM_AT, checksum(block, LENGTH_AT, length));
     write(bytes, start);
     end = start + size;
-    lastStart = start;
-    lastOwners = writes.stream().map(BlockFooter.Write::owner).collect(Collectors.toSet());
   }
 
   void force() throws IOException {

@@ -10,9 +10,11 @@ import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,6 +27,7 @@ final class DrivenReplica implements Context, Disk {
   private final List<Object> sent = new ArrayList<>();
   private final Queue<Object> synced = new ArrayDeque<>();
 
+  private final Set<Bytes> coldKeys = new HashSet<>();
   private int rowsScanned;
   private long unsavedShare = Long.MAX_VALUE;
 
@@ -74,6 +77,15 @@ final class DrivenReplica implements Context, Disk {
     List<Object> result = List.copyOf(sent);
     sent.clear();
     return result;
+  }
+
+  void makeCold(Bytes key) {
+    coldKeys.add(key);
+  }
+
+  @Override
+  public boolean prefetch(List<Bytes> keys, Object reminder) {
+    return keys.stream().anyMatch(coldKeys::contains);
   }
 
   @Override
