@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The directory's leader on node 0, second by second, among hosts and shards that obey at once. */
 final class DrivenDirectory {
@@ -57,6 +58,9 @@ final class DrivenDirectory {
   /** The marks that it has shown to starts which are not theirs. */
   final List<DiskMark> shownToOthers = new ArrayList<>();
 
+  /** What each node reports each second, or null for nothing. */
+  IntFunction<DirectoryProtocol.LoadReport> load;
+
   /** To its table. */
   int writes;
 
@@ -75,8 +79,12 @@ final class DrivenDirectory {
   }
 
   DrivenDirectory(int nodes, List<List<Integer>> shards, Optional<Integer> balanceAfterSeconds) {
+    this(PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding(), balanceAfterSeconds);
+  }
+
+  DrivenDirectory(Topology founding, Optional<Integer> balanceAfterSeconds) {
     settings = PlacementSettings.production(REPAIR_SECONDS, balanceAfterSeconds);
-    Topology founding = PlacementScenario.of(nodes, List.of(0, 1, 2), shards).founding();
+
     topologyStore = new TopologyStore(1, founding, List.of(), settings);
     directoryLeader = new DirectoryLeader(topologyStore, settings);
     pass(1);
@@ -119,6 +127,9 @@ final class DrivenDirectory {
       deliver();
       for (var clusterMember : chart().members()) {
         if (!dead.contains(clusterMember.id())) {
+          if (load != null) {
+            directoryLeader.hear(load.apply(clusterMember.id()), context);
+          }
           long epoch = stuckAt.getOrDefault(clusterMember.id(), chart().epoch());
           directoryLeader.hear(
               new DirectoryProtocol.Heartbeat(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /** Steps that the tests of restarts and old disks share. */
 final class Scenes {
@@ -47,6 +50,25 @@ final class Scenes {
 
   static List<Integer> nodesThat(Predicate<Status.Node> condition, Status status) {
     return status.nodes().stream().filter(condition).map(Status.Node::id).toList();
+  }
+
+  static boolean isSpreadOverThreeZones(Status status) {
+    return Stream.concat(
+                status.shards().stream().map(Status.Shard::replicas),
+                Stream.of(status.directoryReplicas()))
+            .allMatch(nodes -> nodes.size() == 3 && status.zoneWithMostOf(nodes).isEmpty())
+        && status.nodes().stream().allMatch(node -> node.zone() != null);
+  }
+
+  /** The other nodes have read the description already. */
+  static void restartOnASlowDisk(TestCluster cluster, Path dir, int node) throws IOException {
+    Path file = new ClusterFolder(dir).configFile();
+    ClusterConfig sound = Folders.readConfig(file);
+    var slow = CommandLine.populateCommand(new TuningOptions(), "--sync-delay=300000");
+    cluster.kill(node);
+    Folders.writeConfig(file, sound.withTuning(slow.applyTo(sound.tuning())));
+    cluster.start(node);
+    Folders.writeConfig(file, sound);
   }
 
   /** Leaves an empty folder, as a file share does that is not mounted. */

@@ -66,6 +66,7 @@ public final class StoreNode implements AutoCloseable {
   private final WitnessAccess witnessAccess;
   private final GenerationWiring generations;
   private final Consumer<Throwable> onFailure;
+  private final LoadSampler loadSampler = new LoadSampler();
   private AdminCommands adminCommands;
   private RespServer door;
   private NodeSampler sampler;
@@ -213,7 +214,7 @@ public final class StoreNode implements AutoCloseable {
     }
     // The nonce comes last, so that a folder that was left half made founds nothing.
     if (config.founding() == null && config.founders().contains(id)) {
-      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config.tuning()), witness);
+      var prepared = new ClusterBinding.Prepared(ClusterIdentity.draw(config), witness);
       try {
         FolderOwnership.transfer(folder, id, config.layout(), config.layout() + prepared.suffix());
       } catch (IOException failure) {
@@ -268,6 +269,7 @@ public final class StoreNode implements AutoCloseable {
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
     JitWarmup.holdIfDue(folder);
+    loadSampler.start(node);
     Address address = config.node(node.id()).client();
     adminCommands =
         new AdminCommands(
@@ -375,6 +377,7 @@ public final class StoreNode implements AutoCloseable {
   public void close() {
     monitor.stop();
     generations.close();
+    loadSampler.close();
     if (door != null) {
       door.close();
     }
@@ -406,7 +409,7 @@ public final class StoreNode implements AutoCloseable {
                 Witness.WRITER,
                 Store.COORDINATOR))
         .replicated(config.holders().size() > 1)
-        .observer(monitor)
+        .observer(monitor.and(loadSampler))
         .eventLoops(nodeWiring.eventLoops())
         .patience(Duration.ofMillis(config.tuning().suspectAfterMillis()))
         .syncDelay(Duration.of(config.tuning().syncDelayMicros(), ChronoUnit.MICROS))
