@@ -25,8 +25,9 @@ public interface Disk {
   Object get(Bytes key);
 
   /**
-   * If reading these keys would wait for the device, starts to bring them into memory, returns true,
-   * and reminds once they are there. Reminders may come in any order. No read's result depends on it.
+   * If reading these keys would wait for the device, starts to bring them into memory, returns
+   * true, and reminds once they are there. Reminders may come in any order. No read's result
+   * depends on it.
    */
   default boolean prefetch(List<Bytes> keys, Object reminder) {
     return false;

@@ -1,6 +1,5 @@
 package dev.piecewise.runtime.codec;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Encodes into an array that it reuses. Not thread-safe. */

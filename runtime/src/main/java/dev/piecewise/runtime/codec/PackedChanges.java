@@ -19,7 +19,8 @@ import java.util.List;
  */
 public final class PackedChanges extends AbstractList<Disk.Change> {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Is given the changes in order. The array is not its own. */
   public interface Visitor {

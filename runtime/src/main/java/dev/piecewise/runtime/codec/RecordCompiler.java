@@ -61,7 +61,11 @@ final class RecordCompiler {
     isDirect =
         isAccessible(type)
             && components.stream()
-                .allMatch(it -> it.type().isPrimitive() ? it.carrier().isPrimitive() : isAccessible(it.type()));
+                .allMatch(
+                    it ->
+                        it.type().isPrimitive()
+                            ? it.carrier().isPrimitive()
+                            : isAccessible(it.type()));
     generated = ClassDesc.of(CODE.packageName(), type.getSimpleName() + "$Code");
   }
 

@@ -2,7 +2,6 @@ package dev.piecewise.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-
 import dev.piecewise.machine.Bytes;
 
 /** The values that have no parts. */

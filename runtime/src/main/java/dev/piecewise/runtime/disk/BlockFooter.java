@@ -43,9 +43,12 @@ record BlockFooter(
     /** Notes the block's next write. */
     void add(byte[] block, int ownerAt, int ownerLength, int length, int checksum) {
       int bytes = Short.BYTES + ownerLength + 2 * Integer.BYTES;
-      owners = withRoom(owners, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
-      writes = withRoom(writes, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
+      owners =
+          withRoom(owners, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
+      writes =
+          withRoom(writes, bytes).putShort((short) ownerLength).put(block, ownerAt, ownerLength);
       writes.putInt(length).putInt(checksum);
+      count++;
     }
 
     byte[] finish(long start, long oldestNeeded, long stamp) {

@@ -65,7 +65,9 @@ final class LogIndex {
 
   void put(Bytes key, ValueLocation valueLocation) {
     liveBytes += (long) key.length() + valueLocation.length() + ROW_OVERHEAD_BYTES + owner.length;
-    if (tail == null || !tail.endsBefore(key) || (tailLimit != null && key.compareTo(tailLimit) >= 0)) {
+    if (tail == null
+        || !tail.endsBefore(key)
+        || (tailLimit != null && key.compareTo(tailLimit) >= 0)) {
       searchAndPut(key, valueLocation);
       return;
     }

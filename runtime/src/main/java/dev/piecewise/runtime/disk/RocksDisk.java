@@ -14,7 +14,11 @@ import java.util.function.Supplier;
  * @param flusher has a reminder delivered once the rows so far are flushed
  * @param reminders has one delivered now, from any thread
  */
-record RocksDisk(RocksRows rows, Supplier<Encoder> encoders, Consumer<Object> flusher, Consumer<Object> reminders)
+record RocksDisk(
+    RocksRows rows,
+    Supplier<Encoder> encoders,
+    Consumer<Object> flusher,
+    Consumer<Object> reminders)
     implements Disk {
   @Override
   public Object get(Bytes key) {

@@ -144,7 +144,8 @@ final class RocksRows {
     for (PackedChanges part : parts) {
       defer(part);
     }
-    if (open.bytes() + unindexedBytes >= fullAt * shared.share.getAsInt() || open.ranges().size() >= MOST_RANGES) {
+    if (open.bytes() + unindexedBytes >= fullAt * shared.share.getAsInt()
+        || open.ranges().size() >= MOST_RANGES) {
       seal();
     }
   }

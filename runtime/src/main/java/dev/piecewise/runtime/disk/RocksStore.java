@@ -116,7 +116,10 @@ public final class RocksStore implements DiskStore {
   public Disk disk(String owner, Consumer<Object> synced) {
     RocksRows rows = owners.computeIfAbsent(owner, _ -> new RocksRows(owner, shared));
     return new RocksDisk(
-        rows, encoders::get, reminder -> flush(List.of(rows), () -> synced.accept(reminder)), synced);
+        rows,
+        encoders::get,
+        reminder -> flush(List.of(rows), () -> synced.accept(reminder)),
+        synced);
   }
 
   /** The rest of the name of each owner that begins so, and has ever stored a row. */

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Rows as bytes in a few arrays, so that the collector has nothing to trace and growing copies
- * nothing. A row is known by its <em>place</em>. The keys in one array have the same first byte, so a
- * range of one kind of row is found without looking at the others.
+ * nothing. A row is known by its <em>place</em>. The keys in one array have the same first byte, so
+ * a range of one kind of row is found without looking at the others.
  *
  * <p>Each row is the length of its key, the room for its value, the length of that, and the bytes.
  */
@@ -118,7 +118,8 @@ final class RowArena {
     for (long row : rows) {
       byte[] page = pageOf((int) row);
       int at = offsetOf((int) row);
-      visitor.row(page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
+      visitor.row(
+          page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
     }
   }
 
@@ -130,7 +131,8 @@ final class RowArena {
   private IntStream pagesAround(Bytes from, Bytes to) {
     int least = from.length() == 0 ? 0 : from.at(0);
     int most = to.length() == 1 ? to.at(0) - 1 : to.at(0);
-    return IntStream.rangeClosed(0, last).filter(it -> least <= prefixes[it] && prefixes[it] <= most);
+    return IntStream.rangeClosed(0, last)
+        .filter(it -> least <= prefixes[it] && prefixes[it] <= most);
   }
 
   private IntArrayList rowsOf(IntStream pageNumbers) {
@@ -197,7 +199,8 @@ final class RowArena {
       filled = Arrays.copyOf(filled, 2 * last);
       prefixes = Arrays.copyOf(prefixes, 2 * last);
     }
-    int size = Math.max(room, Math.clamp(2L * pages[open].length, LEAST_PAGE_BYTES, PagePool.BYTES));
+    int size =
+        Math.max(room, Math.clamp(2L * pages[open].length, LEAST_PAGE_BYTES, PagePool.BYTES));
     pages[last] = supply.take(size);
     prefixes[last] = prefix;
     openPages[prefix] = last;

@@ -37,7 +37,6 @@ final class WriteBuffer implements PackedChanges.Visitor {
 
   private int keys;
 
-
   /**
    * Growing the index holds up the caller, so it starts with room for so many keys.
    *
@@ -134,7 +133,9 @@ final class WriteBuffer implements PackedChanges.Visitor {
     return new Keys(rows.within(from, to));
   }
 
-  /** Gives changes with the same effect as all of its own: the ranges, and then the rows in order. */
+  /**
+   * Gives changes with the same effect as all of its own: the ranges, and then the rows in order.
+   */
   void visit(PackedChanges.Visitor visitor) {
     ranges.forEach(range -> visitor.deleteRange(range.from(), range.to()));
     rows.visitInOrder(visitor);

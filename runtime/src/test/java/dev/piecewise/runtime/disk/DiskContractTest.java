@@ -93,6 +93,41 @@ class DiskContractTest {
     }
   }
 
+  /** As a Raft log and a follower's table are used: long runs of writes that nobody reads. */
+  @Test
+  void risingKeysAreCutAtBothEndsAmongOtherRows() throws IOException {
+    var random = new Random(1);
+    Disk expected = new MemoryDisk(_ -> {});
+    try (DiskStore store = kind.open(folder, failures::add)) {
+      Disk disk = store.disk("owner", _ -> {});
+      long last = 0;
+      for (int step = 1; step <= 60_000; step++) {
+        Disk.Change change =
+            switch (random.nextInt(1_500)) {
+              case 0 -> new Disk.DeleteRange(entry(0), entry(random.nextLong(last + 1)));
+              case 1 -> {
+                last = Math.max(0, last - random.nextInt(300));
+                yield new Disk.DeleteRange(entry(last + 1), entry(Long.MAX_VALUE));
+              }
+              case 2, 3 -> new Disk.Put(entry(random.nextLong(last + 200)), step);
+              case 4, 5, 6, 7, 8 -> new Disk.Put(Bytes.of("s").concat(Bytes.ofLong(step)), step);
+              default -> new Disk.Put(entry(++last), step);
+            };
+        disk.write(List.of(change));
+        expected.write(List.of(change));
+        if (step % 3_000 == 0) {
+          List<Disk.Row> rows = expected.scan(Bytes.EMPTY, Bytes.of("z"), Integer.MAX_VALUE);
+          assertThat(disk.scan(Bytes.EMPTY, Bytes.of("z"), Integer.MAX_VALUE)).isEqualTo(rows);
+          assertThat(rows).allMatch(row -> row.value().equals(disk.get(row.key())));
+        }
+      }
+    }
+  }
+
+  private static Bytes entry(long index) {
+    return Bytes.of("c").concat(Bytes.ofLong(index));
+  }
+
   /** From few enough bytes, on both sides of 128, that keys often repeat or begin one another. */
   private static Bytes anyKey(Random random) {
     var key = new byte[random.nextInt(10)];

@@ -35,7 +35,7 @@ class StepCountsTest {
       assertSoftly(
           softly -> {
             softly.assertThat(count.applyAsDouble("steps")).as("steps").isBetween(1.0, 60.0);
-            softly.assertThat(count.applyAsDouble("log rows")).as("log rows").isBetween(1.0, 28.0);
+            softly.assertThat(count.applyAsDouble("log rows")).as("log rows").isBetween(1.0, 8.5);
             softly.assertThat(count.applyAsDouble("table rows")).as("rows").isBetween(1.0, 49.0);
             softly.assertThat(sent.count / commits).as("messages").isBetween(1.0, 17.0);
             softly.assertThat(sent.bytes / commits).as("bytes sent").isBetween(1.0, 4700.0);

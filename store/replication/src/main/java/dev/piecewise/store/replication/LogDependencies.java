@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
+import dev.piecewise.store.contracts.log.PositionsByShard;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
@@ -27,7 +28,7 @@ final class LogDependencies {
   private static final Bytes END = Bytes.of("r");
   private static final int CHECKPOINT_AFTER_BYTES = 1 << 20;
 
-  private final DependencyTable latest = new DependencyTable();
+  private final PositionsByShard latest = new PositionsByShard();
 
   /** The size of the commands that a start would have to read. */
   private long unstoredBytes;
@@ -39,7 +40,8 @@ final class LogDependencies {
   private boolean asked;
 
   /** Reads those of a log that has this last mark, and then commands up to an index. */
-  LogDependencies(RaftEntry.Configuration mark, long last, LongFunction<RaftEntry> commands, Disk disk) {
+  LogDependencies(
+      RaftEntry.Configuration mark, long last, LongFunction<RaftEntry> commands, Disk disk) {
     long index = mark.index();
     List<LogDependency> stored = mark.cited();
     for (Disk.Row row : disk.scan(checkpointAt(index + 1), END, 1)) {
@@ -53,11 +55,11 @@ final class LogDependencies {
   }
 
   List<LogDependency> all() {
-    return latest.all();
+    return List.copyOf(latest.values());
   }
 
   boolean areCorroborated() {
-    return corroborated.size() == latest.size();
+    return uncorroborated().isEmpty();
   }
 
   List<LogDependency> uncorroborated() {
@@ -67,7 +69,7 @@ final class LogDependencies {
   /** The shards of those logs that have lost what this one cites. */
   List<Integer> missingFrom(List<LogExtent> ends) {
     return ends.stream()
-        .filter(end -> latest.of(end.shard()).filter(end::lacks).isPresent())
+        .filter(end -> latest.containsKey(end.shard()) && end.lacks(latest.get(end.shard())))
         .map(LogExtent::shard)
         .toList();
   }
@@ -86,7 +88,7 @@ final class LogDependencies {
 
   void corroborate(List<LogDependency> held) {
     held.stream()
-        .filter(it -> latest.of(it.shard()).filter(it::equals).isPresent())
+        .filter(it -> it.equals(latest.get(it.shard())))
         .forEach(it -> corroborated.add(it.shard()));
   }
 

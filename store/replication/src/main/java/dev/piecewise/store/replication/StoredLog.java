@@ -92,7 +92,9 @@ final class StoredLog {
     noteLastMark();
     last = lastCommandAfter(lastMark.index(), disk);
     sizes = new EntrySizes(disk);
-    logDependencies = new LogDependencies(lastMark, last, index -> (Command) disk.get(key(COMMANDS, index)), disk);
+    logDependencies =
+        new LogDependencies(
+            lastMark, last, index -> (Command) disk.get(key(COMMANDS, index)), disk);
     floor = (Configuration) disk.get(FLOOR);
     refilling = isBlank() || disk.get(REFILLING) != null;
     if (disk.get(PLACE) instanceof Long before) {

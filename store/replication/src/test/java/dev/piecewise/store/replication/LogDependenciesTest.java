@@ -249,6 +249,39 @@ class LogDependenciesTest {
     assertThat(citer.leader()).isEmpty();
   }
 
+  @Test
+  void aStartFindsDependenciesBeforeAndAfterACheckpoint() {
+    var disk = new DrivenGroup().node(0);
+    var log = new StoredLog(StoredLog.ANYWHERE, disk);
+    for (int shard = 10; shard < 20; shard++) {
+      log.appendAfter(log.lastIndex(), List.of(dependingOn(shard)), disk);
+
+      assertThat(new StoredLog(StoredLog.ANYWHERE, disk).cited())
+          .hasSize(shard - 9)
+          .isEqualTo(log.cited());
+    }
+  }
+
+  @Test
+  void aCheckpointDoesNotOutliveTheEntriesThatItCovers() {
+    var disk = new DrivenGroup().node(0);
+    var log = new StoredLog(StoredLog.ANYWHERE, disk);
+    long start = log.lastIndex();
+    log.appendAfter(start, List.of(dependingOn(10), dependingOn(11), dependingOn(12)), disk);
+    log.appendAfter(start + 2, List.of(dependingOn(13)), disk);
+
+    assertThat(new StoredLog(StoredLog.ANYWHERE, disk).cited())
+        .map(LogDependency::shard)
+        .containsExactly(10, 11, 13);
+  }
+
+  /** Three of these are worth a checkpoint. */
+  private static RaftEntry dependingOn(int shard) {
+    record Large(List<LogDependency> cited, int sizeBytes)
+        implements Log.HasDependencies, Log.Sized {}
+    return new RaftEntry.Command(new Large(List.of(LogDependency.startOf(shard)), 400 << 10));
+  }
+
   private void putTheVoterBack() {
     voter.node(2).cutOff = false;
     ALL.forEach(id -> voter.node(id).restore(beforeTheVote.get(id)));

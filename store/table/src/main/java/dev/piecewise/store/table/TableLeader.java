@@ -62,7 +62,8 @@ final class TableLeader {
       }
 
       case Table.Query query -> {
-        if (query instanceof Table.Read read && context.disk().prefetch(read.keys(), new Prefetched(read))) {
+        if (query instanceof Table.Read read
+            && context.disk().prefetch(read.keys(), new Prefetched(read))) {
           context.mark("cold read");
           prefetching.add(read);
         }
