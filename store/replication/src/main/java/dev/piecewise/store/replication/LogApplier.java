@@ -162,7 +162,7 @@ final class LogApplier {
     long committed = log.positionAt(log.commitIndex());
     while (isWhole()
         && applied < committed
-        && (reigning || (clientHasRoom() && nodeHasRoom(context)))) {
+        && (reigning || (clientHasRoom(context) && nodeHasRoom(context)))) {
       var command = (Command) log.entryAt(log.indexOf(++applied), context.disk());
       if (command.value() instanceof Log.Sized sized) {
         untaken.add(new Delivered(applied, sized.sizeBytes()));
@@ -178,7 +178,10 @@ final class LogApplier {
   }
 
   /** The last command may go beyond the limit, or a large one would never be applied. */
-  private boolean clientHasRoom() {
+  private boolean clientHasRoom(Context context) {
+    if (untakenBytes >= Log.PACE_BYTES) {
+      budget.refresh(context);
+    }
     return applied - taken < settings.batching().backlog() && untakenBytes < budget.backlogBytes();
   }
 
