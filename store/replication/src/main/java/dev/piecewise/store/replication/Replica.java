@@ -504,6 +504,7 @@ public final class Replica implements Machine<Object> {
       client.lead(group, context);
     }
     if (client.hasSavedBeyondBase() && (leader != null || follower != null)) {
+      client.budget().refresh(context);
       client.forgetSaved(leader != null ? leader.forgettable() : follower.forgettable(), context);
     }
     log.releaseCommitted(leader != null ? leader.heldBack() : 0);
