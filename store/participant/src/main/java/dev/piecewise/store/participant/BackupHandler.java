@@ -19,7 +19,6 @@ final class BackupHandler {
   private static final int MOST_QUEUED = 64;
 
   private static final int MOST_BATCHES = 4_096;
-  private static final int MOST_BATCH_BYTES = 512 << 10;
 
   private record Waiting(Backup.Request request, Deque<AttemptId> awaited) {}
 
@@ -76,7 +75,7 @@ final class BackupHandler {
         changeLog.unsubscribe(request.subscriber());
         answer(request, new Backup.NotSubscribed());
       }
-      case Backup.ReadChanges(long after) -> {
+      case Backup.ReadChanges(long after, _) -> {
         changeLog.acknowledge(request.subscriber(), after);
         enqueue(request, false);
       }
@@ -169,7 +168,7 @@ final class BackupHandler {
               RowKeys.changeBatch(readAfter + 1),
               RowKeys.changeBatch(Long.MAX_VALUE),
               MOST_BATCHES,
-              MOST_BATCH_BYTES);
+              Math.clamp(((Backup.ReadChanges) request.query()).bytes(), 1, Backup.MOST_BYTES));
     }
     writePipeline.sendOnceDurable(context.self(Table.REPLICA), query);
   }

@@ -20,10 +20,9 @@ import java.util.TreeSet;
  */
 final class BackupPageReader {
   private static final int MOST_ROWS = 1_024;
-  private static final int LARGE_VALUES_AT_ONCE = 8;
 
-  /** A page ends early once its large values add up to this. */
-  private static final int MOST_LARGE_BYTES = 1 << 20;
+  /** Each may have grown to a megabyte since the scan, so only a few are read at once. */
+  private static final int ROWS_PER_LARGE_VALUE = 64;
 
   private final Backup.ReadPage request;
   private final long end;
@@ -120,14 +119,14 @@ final class BackupPageReader {
       outlines.remove(row);
       lastCursor = RowKeys.cursorIn(row);
     }
-    if (largeBytes >= MOST_LARGE_BYTES && !outlines.isEmpty()) {
+    if (largeBytes >= Math.min(request.bytes(), Backup.MOST_BYTES) && !outlines.isEmpty()) {
       next = lastCursor + 1;
       outlines.tailSet(rowAt(next)).clear();
     }
   }
 
   private List<Bytes> nextOutlines() {
-    return outlines.stream().limit(LARGE_VALUES_AT_ONCE).toList();
+    return outlines.stream().limit(Math.ceilDiv(limit, ROWS_PER_LARGE_VALUE)).toList();
   }
 
   private void put(Bytes row, long batch, Optional<Backup.Content> content) {

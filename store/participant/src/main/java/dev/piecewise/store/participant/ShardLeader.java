@@ -249,7 +249,7 @@ final class ShardLeader {
   }
 
   boolean logsChanges() {
-    return writePipeline.changeLog().isOn();
+    return isServing() && writePipeline.changeLog().isOn();
   }
 
   boolean isAtRest() {

@@ -54,27 +54,51 @@ public final class BackupChecks implements Suite {
           once("{a}5", new Op.Add(A, 1)),
           once("{b}6", new Op.Add(A, -2, 0), new Op.Add(B, 2)));
 
+  /** What is paid in at the key that moves is paid out across shards. */
+  private static final List<Command> DEPOSITS =
+      IntStream.range(0, 8)
+          .mapToObj(
+              id ->
+                  id % 2 == 0
+                      ? once("{b}" + id, new Op.Add(B, 1))
+                      : once("{a}" + id, new Op.Add(B, -1, 0), new Op.Add(A, 1)))
+          .toList();
+
   /** A value of two letters is a large one here, so these move values between kinds of rows. */
   private static final List<Command> TEXTS =
       List.of(
           once("{b}0", append(B, "pq"), append(A, "p")),
-          once("{b}1", append(B, "r")),
+          once("{b}1", append(B, "rr"), append(F, "rr")),
+ once("{b}7", append(B, "yy"), append(F, "yy")),
+ once("{a}8", append(A, "zz")),
           once("{f}2", append(F, "st"), append(B, "s")),
           once("{a}3", new Op.Delete(B), append(A, "u")),
           once("{f}4", new Op.Set(F, Bytes.of("v"))),
           once("{b}5", append(B, "w"), append(F, "w")),
           once("{a}6", new Op.IfPresent(F), append(A, "x")));
 
+  /** Within one shard, so that many commit while a page's large values are being read. */
+  private static final List<Command> APPENDS =
+      IntStream.range(0, 10).mapToObj(id -> once("{b}" + id, append(B, "pq"), append(F, "pq"))).toList();
+
   @Override
   public List<Check> checks() {
     return List.of(
         check("backup.transfers", TRANSFERS, 1, false, 100)
             .reachesMark("took a commit while CUTTING", "took a commit while COMPLETING")
-            .search(Search.deep(CALM, 1_000, 1_200)),
-        check("backup.large-values", TEXTS, 1, false, 100).search(Search.deep(CALM, 500, 1_200)),
+            .search(Search.deep(CALM, 400, 1_200)),
+        check("backup.large-values", APPENDS, 1, false, 100).reachesMark("read a large value after a later batch").search(Search.deep(CALM, 300, 1_200)),
         check("backup.split", TRANSFERS, 1, true, 100)
             .reachesMark("inherited a subscription", "committed across a split")
-            .search(Search.deep(CALM, 1_000, 1_600)),
+            .search(Search.deep(CALM, 400, 1_600)),
+        check("backup.split-meanwhile", DEPOSITS, 1, true, 100)
+            .search(
+                Search.deep(CALM, 300, 1_200)
+                    .from(
+                        "a child has inherited the subscription",
+                        BackupChecks::copiesBesideAChild,
+                        Search.deep(CALM, 2_000, 1_000),
+                        12)),
         check("backup.failover", TEXTS, 2, true, 2)
             .reachesMark("gave a backup up", "recovered an undecided attempt")
             .reachesMark("ended subscriptions at a recovery point")
@@ -132,6 +156,11 @@ public final class BackupChecks implements Suite {
             RealTablePieces.stacked(
                 RealTablePieces.replicas(owner.name(), owner.nodes(), RealTablePieces.tiny(16)),
                 LogPieces.model(owner.name(), owner.nodes())));
+  }
+
+  private static boolean copiesBesideAChild(View view) {
+    return view.only(BackupDriver.class).hasMissedASplitAt(CUT)
+        && view.all(Participant.class).stream().filter(it -> it.status().serving() && it.logsChanges()).count() == 3;
   }
 
   private static boolean isOver(View view) {

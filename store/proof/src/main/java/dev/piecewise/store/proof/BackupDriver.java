@@ -1,5 +1,6 @@
 package dev.piecewise.store.proof;
 
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
@@ -55,6 +56,9 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   private long subscriber;
   private int backupsLeft;
 
+  /** Whether this backup reads no changes before its last page, which makes its cut the least. */
+  private boolean lags;
+
   BackupDriver(List<ShardMap.Range> ranges, int backups, int leaseTicks) {
     this.ranges = ranges;
     this.leaseTicks = leaseTicks;
@@ -63,6 +67,15 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
 
   boolean isIdle() {
     return protocol == null;
+  }
+
+  /** Whether it has read the first shard before that split here, and has other pages to read. */
+  boolean hasMissedASplitAt(int slot) {
+    return protocol != null
+        && protocol.phase() == BackupProtocol.Phase.COPYING
+        && !protocol.firstSlots().contains(slot)
+        && protocol.callsAfter(0).stream()
+            .noneMatch(it -> it.query() instanceof Backup.ReadPage && it.slot() < slot);
   }
 
   @Override
@@ -74,7 +87,7 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
       return;
     }
     for (BackupProtocol.Call call : protocol.callsAfter(0)) {
-      if (!sent.contains(call.number())) {
+      if (!sent.contains(call.number()) && !isPutOff(call)) {
         String kind = call.query().getClass().getSimpleName();
         String section = call.query() instanceof Backup.ReadPage it ? " of " + it.section() : "";
         actions.will(kind + section + " at slot " + call.slot(), context -> send(call, context));
@@ -82,10 +95,17 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
     }
   }
 
-  private void begin(Context context) {
+  private boolean isPutOff(BackupProtocol.Call call) {
+    return lags
+        && call.query() instanceof Backup.ReadChanges
+        && protocol.phase().compareTo(BackupProtocol.Phase.CUTTING) < 0;
+  }
+
+  private void begin(ModelContext context) {
     backupsLeft--;
     subscriber++;
-    protocol = new BackupProtocol(List.of(), leaseTicks, 2);
+    protocol = new BackupProtocol(List.of(), leaseTicks, 2, context.choose(List.of(1, Backup.MOST_BYTES)));
+    lags = context.choose(List.of(true, false));
     context.setTimer(RESEND, PATIENCE);
   }
 
@@ -126,6 +146,9 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
       context.mark("gave a backup up");
       end(context);
       return;
+    }
+    if (answer instanceof Backup.Page page && page.rows().stream().anyMatch(row -> row.sequence() > page.sequence())) {
+      context.mark("read a large value after a later batch");
     }
     if (changes.size() > changesBefore) {
       context.mark("took a commit while " + phase);

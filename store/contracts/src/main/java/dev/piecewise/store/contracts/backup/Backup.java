@@ -26,6 +26,9 @@ public final class Backup {
   /** The unit in which leases are counted, by whoever leads the shard. */
   public static final Duration LEASE_TICK = Duration.ofSeconds(5);
 
+  /** A request for more bytes than this gets only so many. */
+  public static final int MOST_BYTES = 512 << 10;
+
   private Backup() {}
 
   /** The address of a shard's replica on a node. */
@@ -55,8 +58,8 @@ public final class Backup {
   /** Answered by {@link NotSubscribed}. */
   public record Unsubscribe() implements Query {}
 
-  /** Answered by {@link Changes}. The batches up to {@code after} may then be deleted. */
-  public record ReadChanges(long after) implements Query {}
+  /** Asks for about so many bytes of batches; answered by {@link Changes}. Those up to {@code after} may then be deleted. */
+  public record ReadChanges(long after, int bytes) implements Query {}
 
   /** Answered by {@link Decided}, once the attempts that are undecided now have been decided. */
   public record AwaitDecisions() implements Query {}
@@ -64,8 +67,10 @@ public final class Backup {
   /**
    * Asks for about so many rows from a {@linkplain ScanCursors cursor} on; answered by {@link
    * Page}. It first waits as {@link AwaitDecisions} does.
+   *
+   * @param bytes the page ends early once its large values add up to this
    */
-  public record ReadPage(Section section, long cursor, int rows) implements Query {}
+  public record ReadPage(Section section, long cursor, int rows, int bytes) implements Query {}
 
   /** The two kinds of rows that a backup has. */
   public enum Section {

@@ -53,6 +53,7 @@ public final class BackupProtocol {
 
   private final int leaseTicks;
   private final int pageRows;
+  private final int replyBytes;
   private final NavigableMap<Integer, Source> sources = new TreeMap<>();
   private final SortedMap<Long, Call> unanswered = new TreeMap<>();
 
@@ -64,9 +65,10 @@ public final class BackupProtocol {
   private long lastNumber;
 
   /** Takes the first slots of some shards. It finds the others, but one after another. */
-  public BackupProtocol(Collection<Integer> firstSlots, int leaseTicks, int pageRows) {
+  public BackupProtocol(Collection<Integer> firstSlots, int leaseTicks, int pageRows, int replyBytes) {
     this.leaseTicks = leaseTicks;
     this.pageRows = pageRows;
+    this.replyBytes = replyBytes;
     discover(0);
     firstSlots.forEach(this::discover);
   }
@@ -109,7 +111,7 @@ public final class BackupProtocol {
               : ended(shard);
       case Backup.Subscribed(long sequence) -> {
         source.lastBatch = sequence;
-        call(call.slot(), new Backup.ReadChanges(sequence), false);
+        call(call.slot(), new Backup.ReadChanges(sequence, replyBytes), false);
       }
       case Backup.Changes(long after, var batches, boolean atEnd) -> {
         if (source.lastBatch != UNKNOWN && source.lastBatch != after) {
@@ -117,7 +119,7 @@ public final class BackupProtocol {
         }
         source.lastBatch = batches.isEmpty() ? after : batches.getLast().sequence();
         cut.add(after, batches, reply.position(), sink);
-        call(call.slot(), new Backup.ReadChanges(source.lastBatch), atEnd);
+        call(call.slot(), new Backup.ReadChanges(source.lastBatch, replyBytes), atEnd);
       }
       case Backup.Page page -> takePage(call, reply, page, sink);
       case Backup.Decided(long sequence) -> source.decidedBy = sequence;
@@ -145,7 +147,7 @@ public final class BackupProtocol {
     sources.put(firstSlot, new Source());
     call(
         firstSlot,
-        phase == Phase.SUBSCRIBING ? new Backup.Subscribe(leaseTicks) : new Backup.ReadChanges(0),
+        phase == Phase.SUBSCRIBING ? new Backup.Subscribe(leaseTicks) : new Backup.ReadChanges(0, replyBytes),
         false);
     if (phase == Phase.COMPLETING) {
       call(firstSlot, new Backup.AwaitDecisions(), false);
@@ -198,7 +200,7 @@ public final class BackupProtocol {
   }
 
   private void copy(Backup.Section section, Range range, long cursor) {
-    call(ScanCursors.slotOf(cursor), new Backup.ReadPage(section, cursor, pageRows), false);
+    call(ScanCursors.slotOf(cursor), new Backup.ReadPage(section, cursor, pageRows, replyBytes), false);
     copying.put(lastNumber, range);
   }
 
