@@ -13,7 +13,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) · [Dated ids](dated-ids.md) |
-| Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Disk marks](disk-marks.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) · [Uncertain outcomes](uncertain-outcomes.md) |
+| Placement | [The directory and its hosts](placement.md) · [Zones](zones.md) · [Slow nodes and hot shards](slow-nodes-and-hot-shards.md) · [Local restarts](local-restarts.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Disk marks](disk-marks.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) · [Uncertain outcomes](uncertain-outcomes.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) · [Merging across shards again](merged-pipelines.md) · [Answering within 2 s](request-deadlines.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) · [The witness's files](witness-files.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [What status may call healthy](status.md) · [Monitoring](monitoring.md) · [Followers that lag](laggards.md) · [Budgets in bytes](byte-budgets.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |
@@ -151,7 +151,10 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B192 | [A split at a lower slot hid a lost one, and half of all slots never served again](bug-192-a-lower-split-hides-a-lost-one.md) | Fixed |
 | B193 | [A new child met the table of a forgotten one, where no recovery had been needed](bug-193-a-forgotten-table-without-a-recovery.md) | Fixed |
 | B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | Fixed while the reply can arrive |
-| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open |
+| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open for two such nodes, or the directory |
+| B202, B203 | [A slow disk or frequent elections stopped all repairs](slow-nodes-and-hot-shards.md#repairs) | Fixed |
+| B204 | [One dead node stopped shards that had no replica on it](local-restarts.md) | Fixed |
+| B205 | [A node that was short of CPU time kept its leads](slow-nodes-and-hot-shards.md) | Fixed |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |

@@ -104,6 +104,7 @@ final class DrivenGroup {
     long place = StoredLog.ANYWHERE;
     int replicasOnNode = 1;
     boolean cutOff;
+boolean missesHandovers;
     int commandsRead;
     int fetches;
     boolean estranged;
@@ -245,7 +246,8 @@ final class DrivenGroup {
           work.add(() -> replica.receive(new Log.Applied(at), this));
           work.add(() -> replica.receive(new Log.Checkpointed(at), this));
         }
-        case Raft.Message _ when !cutOff && !receiver.cutOff ->
+        case Raft.TimeoutNow _ when receiver.missesHandovers -> {}
+case Raft.Message _ when !cutOff && !receiver.cutOff ->
             work.add(() -> receiver.replica.receive(message, receiver));
         default -> {}
       }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each kind of fault in turn, on 96 processes in eight racks and under an audited ledger. It takes
- * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 24.
+ * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 8.
  */
 @Tag("long")
 class LargeClusterTest {
@@ -126,11 +126,19 @@ class LargeClusterTest {
     System.out.printf("%d votes were blocked%n", blocked.size());
   }
 
-  private void cutThePower() throws InterruptedException {
+  private void cutThePower() throws Exception {
     Status before = cluster.await("all is well", Status::allHealthy);
     List<Integer> rack = rackOf(before.shards().getLast().replicas().getLast());
     cluster.killAll();
-    IntStream.range(0, NODES).filter(node -> !rack.contains(node)).forEach(cluster::start);
+    var folder = new ClusterFolder(dir);
+Heap heap = NodeProcess.heapFor(folder, NODES, SHARDS, NODES - rack.size());
+for (int node = 0; node < NODES; node++) {
+if (!rack.contains(node)) {
+new NodeProcess(folder, node).spawn(2, heap, LocalCluster.Tenure.UNTIL_STOPPED);
+}
+}
+// These only wait until the nodes answer.
+IntStream.range(0, NODES).filter(node -> !rack.contains(node)).forEach(cluster::start);
     awaitOnlyOut(
         before.shards().stream()
             .filter(it -> !Collections.disjoint(it.replicas(), rack))

@@ -80,20 +80,20 @@ final class FaultDomainChecks {
   }
 
   private static Check slowNode() {
-    Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
-    for (int node : SPREAD.nodes()) {
+    PlacementScenario three = PlacementScenario.of(3, PolicyChecks.DIRECTORY, List.of(List.of(2, 0), List.of(2, 1), List.of(0, 2), List.of(1, 2)));
+Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
+    for (int node : three.nodes()) {
       samplers = samplers.start(Sampler.FACE.at(node));
     }
     var patience = new PlacementSettings.Patience(2, 1_000_000, Optional.of(0));
     return check(
             "slow-node",
-            SPREAD.withModels(patience, 0, PolicyChecks.DIRECTORY).and(samplers),
+            three.withModels(patience, 0, PolicyChecks.DIRECTORY).and(samplers),
             List.of())
         .finishes(
             "a slow node leads nothing",
             view ->
-                SPREAD.isSettled(view)
-                    && groupsIn(view).noneMatch(it -> it.members().getFirst() == SLOW))
+                three.isSettled(view) && groupsIn(view).noneMatch(it -> it.members().getFirst() == SLOW))
         .reachesMark("lead taken from a slow node");
   }
 
