@@ -204,7 +204,7 @@ final class RestartCheck {
             && !isOfOneHistory(topology, recorded);
     // Any other disk keeps the topology that fits its data, in case it is to be recovered.
     boolean adopts =
-        (marks.isOriginal() || topology.equals(Topology.NONE))
+        (marks.isOriginal() || marks.isErased() || topology.equals(Topology.NONE))
             && recorded.epoch() > topology.epoch()
             && recorded.descendsFrom(topology);
     if (isOfAnotherHistory

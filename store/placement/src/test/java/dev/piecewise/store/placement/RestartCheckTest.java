@@ -210,7 +210,20 @@ class RestartCheckTest {
     }
   }
 
-  @Test
+  /** The directory may need this node for its election, and so cannot tell it. */
+@Test
+void anEmptyDiskTakesTheWitnesssTopologyThoughItHasHeardAnOlderOne() {
+node.restartOn(Map.of());
+node.receive(new DirectoryProtocol.TopologyReply(0, news(FOUNDING)));
+node.finishSyncs();
+
+hearWitness(moved());
+
+assertThat(node.status().chart()).isEqualTo(moved());
+assertThat(isListed()).isTrue();
+}
+
+@Test
   void anOldDiskWithAnOldTopologyListsNothing() {
     node.restartOn(oldDisk);
     hearWitness(moved());
