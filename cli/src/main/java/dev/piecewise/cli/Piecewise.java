@@ -12,16 +12,19 @@ import dev.piecewise.cli.conform.BenchRecordingCommand;
 import dev.piecewise.cli.conform.ConformCommand;
 import dev.piecewise.cli.view.ViewCommand;
 import dev.piecewise.store.admin.AddCommand;
+import dev.piecewise.store.admin.BackupCommand;
 import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.DownCommand;
 import dev.piecewise.store.admin.DrainCommand;
 import dev.piecewise.store.admin.Exit;
+import dev.piecewise.store.admin.ExportCommand;
 import dev.piecewise.store.admin.HotKeysCommand;
 import dev.piecewise.store.admin.LocateCommand;
 import dev.piecewise.store.admin.MoveCommand;
 import dev.piecewise.store.admin.NodeCommand;
 import dev.piecewise.store.admin.RecoverCommand;
 import dev.piecewise.store.admin.RemoveCommand;
+import dev.piecewise.store.admin.RestoreCommand;
 import dev.piecewise.store.admin.ResumeCommand;
 import dev.piecewise.store.admin.SplitCommand;
 import dev.piecewise.store.admin.StartCommand;
@@ -65,6 +68,9 @@ import picocli.CommandLine.ScopeType;
       ResumeCommand.class,
       RecoverCommand.class,
       AddCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
       BenchCommand.class,
       BenchIgniteCommand.class,
       AuditCommand.class,

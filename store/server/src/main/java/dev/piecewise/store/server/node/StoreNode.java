@@ -20,6 +20,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.frontend.RespServer;
 import dev.piecewise.store.server.frontend.RespServerSettings;
@@ -184,6 +185,9 @@ public final class StoreNode implements AutoCloseable {
             folder,
             it -> it.onFailure(failed::completeExceptionally))) {
       WitnessLocation.store(folder, witness);
+      if (cargo.isPresent()) {
+        cargo.get().storeDigest(folder);
+      }
       founder.generations.generation().founded();
       Topology topology = config.foundingChart().withFoundingWitness(witness);
       founder.node.prepare(DirectoryProtocol.HOST.at(id), NodeAgent.foundingRows(topology, id));
@@ -408,6 +412,7 @@ public final class StoreNode implements AutoCloseable {
                 Witness.CLIENT,
                 Witness.WRITER,
                 Store.COORDINATOR))
+        .urgent(Set.of(Raft.PEER, DirectoryProtocol.HOST, DirectoryProtocol.DIRECTORY))
         .replicated(config.holders().size() > 1)
         .observer(monitor.and(loadSampler))
         .eventLoops(nodeWiring.eventLoops())
