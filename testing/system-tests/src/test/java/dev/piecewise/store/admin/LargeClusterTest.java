@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +30,8 @@ class LargeClusterTest {
   private static final int SHARDS = NODES / 4;
 
   @TempDir Path dir;
-  private TestCluster cluster;
+  private final SoftAssertions atTheEnd = new SoftAssertions();
+private TestCluster cluster;
   private Background ledger;
 
   private interface Scene {
@@ -47,6 +49,7 @@ class LargeClusterTest {
       play("a shard restarts beside one that is out", this::restartBesideAnOutage);
       play("a power cut, after which a rack stays away", this::cutThePower);
       ledger.stopAndAudit();
+atTheEnd.assertAll();
     }
   }
 
@@ -120,7 +123,7 @@ class LargeClusterTest {
 
     awaitOnlyOut(List.of(out.id()));
     ledger.awaitCommits();
-    assertThat(awaitOnlyOut(List.of(out.id())).blocked())
+    atTheEnd.assertThat(awaitOnlyOut(List.of(out.id())).blocked())
         .as("no attempt is begun on a shard that is out")
         .allMatch(blocked::contains);
     System.out.printf("%d votes were blocked%n", blocked.size());
