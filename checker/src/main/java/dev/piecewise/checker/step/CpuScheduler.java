@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.agent.ProbeHits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,6 +41,8 @@ public final class CpuScheduler {
   public final class Share {
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
+    private volatile double emphasis = 1;
+    private volatile ProbeHits hits;
     private long usedNanos;
 
     public Share(double weight) {
@@ -49,6 +52,20 @@ public final class CpuScheduler {
     /** A search that has yet to get where it must would otherwise end without a verdict. */
     public void favourWhile(BooleanSupplier behind) {
       favoured = behind;
+    }
+
+    public boolean isBehind() {
+      return favoured.getAsBoolean();
+    }
+
+    /** Multiplies its weight, from the next turn that is dealt. */
+    public void emphasize(double factor) {
+      emphasis = factor;
+    }
+
+    /** Has the threads that take its turns count the probes that they pass. */
+    public void countProbesIn(ProbeHits counts) {
+      hits = counts;
     }
 
     public double usedSeconds() {
@@ -73,6 +90,7 @@ public final class CpuScheduler {
         }
         next.dealt.acquireUninterruptibly();
         searchWorker.turn = next;
+        searchWorker.countProbesIn(hits);
       }
     }
   }
@@ -87,6 +105,10 @@ public final class CpuScheduler {
     private Turn(Share share, double weight) {
       this.weight = weight;
       this.share = share;
+    }
+
+    private double rank() {
+      return (share.usedNanos + SHORTEST_NANOS) / (weight * share.emphasis);
     }
 
     /** It is paid for in advance, or all of one search's threads would be dealt turns at once. */
@@ -111,9 +133,7 @@ public final class CpuScheduler {
 
   private void deal() {
     for (; free > 0 && !waiting.isEmpty(); free--) {
-      Turn next =
-          Collections.min(
-              waiting, Comparator.comparingDouble(each -> each.share.usedNanos / each.weight));
+      Turn next = Collections.min(waiting, Comparator.comparingDouble(Turn::rank));
       waiting.remove(next);
       next.begin();
     }
