@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -171,6 +172,32 @@ public final class TestCluster implements AutoCloseable {
     String command = "kill -" + name + " " + pid;
     uninterrupted(
         () -> assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero());
+    if (name.equals("STOP")) {
+      uninterrupted(() -> awaitStopped(pid));
+    }
+  }
+
+  /** On crowded cores, threads run on for a while after the signal was sent. */
+  private static void awaitStopped(long pid) throws IOException, InterruptedException {
+    Path threads = Path.of("/proc", Long.toString(pid), "task");
+    for (var end = Instant.now().plus(PATIENCE); Files.exists(threads); Thread.sleep(1)) {
+      try (var all = Files.list(threads)) {
+        if (all.noneMatch(TestCluster::mayRun)) {
+          return;
+        }
+      }
+      assertThat(Instant.now()).as("process %d stops", pid).isBefore(end);
+    }
+  }
+
+  /** One that waits for a disk stops before it runs again. */
+  private static boolean mayRun(Path thread) {
+    try {
+      String stat = Files.readString(thread.resolve("stat"));
+      return "RS".indexOf(stat.charAt(stat.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Until then, {@code recover} could go on from a replica that a move has left behind. */

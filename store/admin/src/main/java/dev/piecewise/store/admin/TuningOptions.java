@@ -62,6 +62,14 @@ final class TuningOptions {
   private Integer repairAfterSeconds;
 
   @Option(
+      names = "--demote-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a replica is unreachable before the other two go on without its vote. Default:"
+              + " 10. With 0, never.")
+  private Integer demoteAfterSeconds;
+
+  @Option(
       names = "--balance",
       negatable = true,
       description = "Spreads replicas and leaders evenly. On by default.")
@@ -110,6 +118,7 @@ final class TuningOptions {
         requireNonNullElse(linkDelayMicros, before.linkDelayMicros()),
         requireNonNullElse(suspectAfterMillis, before.suspectAfterMillis()),
         requireNonNullElse(repairAfterSeconds, before.repairAfterSeconds()),
+        requireNonNullElse(demoteAfterSeconds, before.demoteAfterSeconds()),
         requireNonNullElse(balance, before.balance()),
         requireNonNullElse(balanceAfterSeconds, before.balanceAfterSeconds()),
         requireNonNullElse(splitAtKeys, before.splitAtKeys()),

@@ -53,11 +53,11 @@ final class DiskMarks {
   }
 
   /** Whether it was found empty, so that any topology on it is only what other nodes have said. */
-boolean isErased() {
-return history.isErased() && history.standing() != Standing.OLD;
-}
+  boolean isErased() {
+    return history.isErased() && history.standing() != Standing.OLD;
+  }
 
-boolean covers(List<DiskMark> onRecord) {
+  boolean covers(List<DiskMark> onRecord) {
     return onRecord.stream().allMatch(history::covers);
   }
 

@@ -294,6 +294,9 @@ public final class NodeAgent implements Machine<Object> {
       case DirectoryProtocol.IndirectRollbackCheck(var rollbackCheck, int silent) ->
           rollbackDetector.passOn(rollbackCheck, silent, context);
       case DirectoryProtocol.RollbackCheck check -> {
+        if (check.among().isEmpty()) {
+          rollbackDetector.hurry(topology, context);
+        }
         var question = new RecoveryPointCheck.Invalidate(check.ends(), check.node(), check.round());
         localReplicas.staying().stream()
             .filter(check::asks)

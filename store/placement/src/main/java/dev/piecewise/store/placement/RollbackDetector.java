@@ -92,6 +92,13 @@ final class RollbackDetector {
     }
   }
 
+  /** Another node is about to elect, perhaps for a shard on which a deferred check waits. */
+  void hurry(Topology topology, Context context) {
+    if (pauseMillis > SHORTEST_PAUSE_MILLIS && !isForAnElection()) {
+      ask(awaited(topology), SHORTEST_PAUSE_MILLIS, topology, context);
+    }
+  }
+
   void forget(int group) {
     ends.remove(group);
     queued.remove(group);

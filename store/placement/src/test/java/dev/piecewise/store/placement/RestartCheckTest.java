@@ -211,19 +211,19 @@ class RestartCheckTest {
   }
 
   /** The directory may need this node for its election, and so cannot tell it. */
-@Test
-void anEmptyDiskTakesTheWitnesssTopologyThoughItHasHeardAnOlderOne() {
-node.restartOn(Map.of());
-node.receive(new DirectoryProtocol.TopologyReply(0, news(FOUNDING)));
-node.finishSyncs();
+  @Test
+  void anEmptyDiskTakesTheWitnesssTopologyThoughItHasHeardAnOlderOne() {
+    node.restartOn(Map.of());
+    node.receive(new DirectoryProtocol.TopologyReply(0, news(FOUNDING)));
+    node.finishSyncs();
 
-hearWitness(moved());
+    hearWitness(moved());
 
-assertThat(node.status().chart()).isEqualTo(moved());
-assertThat(isListed()).isTrue();
-}
+    assertThat(node.status().chart()).isEqualTo(moved());
+    assertThat(isListed()).isTrue();
+  }
 
-@Test
+  @Test
   void anOldDiskWithAnOldTopologyListsNothing() {
     node.restartOn(oldDisk);
     hearWitness(moved());

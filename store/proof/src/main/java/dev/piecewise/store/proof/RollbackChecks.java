@@ -73,7 +73,11 @@ final class RollbackChecks {
         sole.check("after-a-vote").reachesMark(DROPPED).search(sole.afterLosing(Stage.VOTED, 600)),
         sole.check("silent-shard")
             .reachesMark("attempt names an unchecked shard", "deferred rollback check failed")
-            .search(sole.onceDeferred(sole.afterLosing(Stage.COMMITTED, Search.deep(BOUNDS.crashes(0).damagedDisks(0), 20_000, 200)))),
+            .search(
+                sole.onceDeferred(
+                    sole.afterLosing(
+                        Stage.COMMITTED,
+                        Search.deep(BOUNDS.crashes(0).damagedDisks(0), 20_000, 200)))),
         sole.check("silent-shard-returns")
             .reachesMark("deferred rollback check passed")
             .search(sole.onceDeferred(Search.deep(BOUNDS.crashes(1).damagedDisks(0), 20_000, 600))),
@@ -123,10 +127,10 @@ final class RollbackChecks {
    * Random runs seldom copy the first group's disks before a write, and then put all of them back.
    */
   private Search afterLosing(Stage stage, int runs) {
-return afterLosing(stage, Search.deep(BOUNDS.crashes(1).damagedDisks(1), runs, 1_200));
-}
+    return afterLosing(stage, Search.deep(BOUNDS.crashes(1).damagedDisks(1), runs, 1_200));
+  }
 
-private Search afterLosing(Stage stage, Search then) {
+  private Search afterLosing(Stage stage, Search then) {
 
     Search copying = Search.deep(BOUNDS.crashes(1).damagedDisks(1), 2_000, 600);
     Search writing =
@@ -151,10 +155,10 @@ private Search afterLosing(Stage stage, Search then) {
                   12);
     }
     return then.from(
-            "a whole group has lost its vote",
-            view -> replicasWithoutTheVote(view) == members,
-            restoring,
-            12);
+        "a whole group has lost its vote",
+        view -> replicasWithoutTheVote(view) == members,
+        restoring,
+        12);
   }
 
   private Search onceDeferred(Search before) {
@@ -162,7 +166,8 @@ private Search afterLosing(Stage stage, Search then) {
         .from(
             "the first shard has gone on without hearing the other",
             view -> replicasOf(0, view).stream().anyMatch(it -> !it.unchecked().isEmpty()),
-            before, 8);
+            before,
+            8);
   }
 
   private static Search crashing() {

@@ -27,6 +27,15 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
    */
   public ReplicationSettings staggered(int turn) {
     int beats = timing.handBackBeats + Math.floorMod(turn, timing.handBackBeats + 1);
+    return withBeats(beats, timing.demotionBeats);
+  }
+
+  /** Zero is for never. */
+  public ReplicationSettings demotingAfter(Duration unreachable) {
+    return withBeats(timing.handBackBeats, (int) unreachable.dividedBy(timing.heartbeat));
+  }
+
+  private ReplicationSettings withBeats(int handBackBeats, int demotionBeats) {
     return with(
         new Timing(
             timing.heartbeat,
@@ -34,9 +43,9 @@ public record ReplicationSettings(Timing timing, Batching batching, Retention re
             timing.retry,
             timing.gathering,
             timing.silentBeats,
-            beats,
+            handBackBeats,
             timing.handBackDoublings,
-            timing.demotionBeats));
+            demotionBeats));
   }
 
   public ReplicationSettings with(Timing other) {

@@ -104,7 +104,7 @@ final class DrivenGroup {
     long place = StoredLog.ANYWHERE;
     int replicasOnNode = 1;
     boolean cutOff;
-boolean missesHandovers;
+    boolean missesHandovers;
     int commandsRead;
     int fetches;
     boolean estranged;
@@ -247,7 +247,7 @@ boolean missesHandovers;
           work.add(() -> replica.receive(new Log.Checkpointed(at), this));
         }
         case Raft.TimeoutNow _ when receiver.missesHandovers -> {}
-case Raft.Message _ when !cutOff && !receiver.cutOff ->
+        case Raft.Message _ when !cutOff && !receiver.cutOff ->
             work.add(() -> receiver.replica.receive(message, receiver));
         default -> {}
       }

@@ -41,7 +41,8 @@ class DuplicateIdTest {
   @ParameterizedTest
   @EnumSource
   void aReplacedProcessThatWakesDoesNotCountUntilItHasCaughtUp(Folder folder) throws Exception {
-    try (var cluster = TestCluster.start(dir, NODES, SHARDS);
+    // Node 2 must keep its vote, however long a slow machine makes its pause.
+    try (var cluster = TestCluster.start(dir, NODES, SHARDS, "--demote-after=0");
         var load = new Background(cluster)) {
       load.awaitCommits();
       assertThat(call(cluster, 1, "SET", "k", "old")).isEqualTo(new Reply.Status("OK"));

@@ -52,7 +52,8 @@ class DurabilityTest {
   @ParameterizedTest
   @EnumSource
   void aDamagedNodeDoesNotCountUntilItHasCaughtUp(Damage damage) throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, SHARDS, "--save-every", NEVER);
+    try (var cluster =
+            TestCluster.start(dir, 3, SHARDS, "--save-every", NEVER, "--demote-after=0");
         var load = new Background(cluster)) {
       load.awaitCommits();
       keepCopy(cluster, 1);

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each kind of fault in turn, on 96 processes in eight racks and under an audited ledger. It takes
- * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 8.
+ * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 8. Its last verdict fails while B230
+ * of the README's known issues is open.
  */
 @Tag("long")
 class LargeClusterTest {
@@ -31,7 +32,7 @@ class LargeClusterTest {
 
   @TempDir Path dir;
   private final SoftAssertions atTheEnd = new SoftAssertions();
-private TestCluster cluster;
+  private TestCluster cluster;
   private Background ledger;
 
   private interface Scene {
@@ -49,7 +50,7 @@ private TestCluster cluster;
       play("a shard restarts beside one that is out", this::restartBesideAnOutage);
       play("a power cut, after which a rack stays away", this::cutThePower);
       ledger.stopAndAudit();
-atTheEnd.assertAll();
+      atTheEnd.assertAll();
     }
   }
 
@@ -123,7 +124,8 @@ atTheEnd.assertAll();
 
     awaitOnlyOut(List.of(out.id()));
     ledger.awaitCommits();
-    atTheEnd.assertThat(awaitOnlyOut(List.of(out.id())).blocked())
+    atTheEnd
+        .assertThat(awaitOnlyOut(List.of(out.id())).blocked())
         .as("no attempt is begun on a shard that is out")
         .allMatch(blocked::contains);
     System.out.printf("%d votes were blocked%n", blocked.size());
@@ -134,14 +136,14 @@ atTheEnd.assertAll();
     List<Integer> rack = rackOf(before.shards().getLast().replicas().getLast());
     cluster.killAll();
     var folder = new ClusterFolder(dir);
-Heap heap = NodeProcess.heapFor(folder, NODES, SHARDS, NODES - rack.size());
-for (int node = 0; node < NODES; node++) {
-if (!rack.contains(node)) {
-new NodeProcess(folder, node).spawn(2, heap, LocalCluster.Tenure.UNTIL_STOPPED);
-}
-}
-// These only wait until the nodes answer.
-IntStream.range(0, NODES).filter(node -> !rack.contains(node)).forEach(cluster::start);
+    Heap heap = NodeProcess.heapFor(folder, NODES, SHARDS, NODES - rack.size());
+    for (int node = 0; node < NODES; node++) {
+      if (!rack.contains(node)) {
+        new NodeProcess(folder, node).spawn(2, heap, LocalCluster.Tenure.UNTIL_STOPPED);
+      }
+    }
+    // These only wait until the nodes answer.
+    IntStream.range(0, NODES).filter(node -> !rack.contains(node)).forEach(cluster::start);
     awaitOnlyOut(
         before.shards().stream()
             .filter(it -> !Collections.disjoint(it.replicas(), rack))

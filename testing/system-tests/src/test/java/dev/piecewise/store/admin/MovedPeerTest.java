@@ -24,7 +24,9 @@ class MovedPeerTest {
     Member first = Ports.member(0, port, false);
     Member second = Ports.member(1, port, false);
     Member joiner = Ports.member(2, port, true);
-    var moved = new Member(second.client(), new Address("127.0.3.2", second.peer().port()), false);
+    var moved =
+        new Member(second.client(), new Address("127.0.3.2", second.peer().port()), false)
+            .withHttp(second.http());
     var config = new ClusterConfig("books", 2, List.of(first, second, joiner), null);
     try (var nodes = new SeparateNodes(dir, config)) {
       for (int node : List.of(0, 1)) {

@@ -11,7 +11,6 @@ import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -20,9 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Most of a shard's disks go back in place, as to snapshots, and the witness does not. */
 class OldDisksTest {
   private static final List<Integer> FIRST = List.of(0, 1, 2);
-
-  /** A snapshot that is newer than the witness's last record cannot be told from a power cut. */
-  private static final Duration SOME_MARKS = Duration.ofSeconds(3);
 
   @TempDir Path dir;
   @TempDir Path attic;
@@ -77,7 +73,10 @@ class OldDisksTest {
         cluster.resume(node);
       }
       cluster.awaitHealthy();
-      Thread.sleep(SOME_MARKS);
+      // A snapshot that is newer than the witness's last record cannot be told from a power cut.
+      long written = Scenes.latestIndexIn(cluster.witness());
+      cluster.await(
+          "later marks are on record", _ -> Scenes.latestIndexIn(cluster.witness()) >= written + 3);
       try {
         firewall.cutOff(2);
         set(cluster, 0, "k", "new");

@@ -13,6 +13,7 @@ import dev.piecewise.store.admin.Status.Life;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.RecoveryState;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -309,23 +310,14 @@ class RecoverTest {
 
   @Test
   void aChildThatOnlyTheTablesRememberIsRestartedFromThem() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=20")) {
-      cluster.killAll();
-      for (int node : List.of(0, 1, 2)) {
-        DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
-      }
-      cluster.run("up").succeeds();
+    try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--save-every=20")) {
+      backUpAllButTheShardsTables(cluster);
       cluster.run("split", 0).succeeds();
-      // So the shards save every key, and the directory, with its few commands, saves nothing.
+      // So the shards save every key.
       for (int pass = 0; pass < 5; pass++) {
         write(cluster, 0);
       }
-      cluster.run("down").succeeds();
-      for (int node : List.of(0, 1, 2)) {
-        Folders.erase(cluster.data(node).resolve("log"));
-        DurabilityTest.copy(backups.resolve("log-" + node), cluster.data(node).resolve("log"));
-        cluster.start(node);
-      }
+      putBackAllButTheShardsTables(cluster);
 
       recover(cluster);
 
@@ -336,26 +328,15 @@ class RecoverTest {
   /** They are made again in another order, so the next free id is not the right one. */
   @Test
   void splitsThatOnlyTheTablesRememberGetTheirOwnChildren() throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--no-balance", "--save-every=100")) {
-      cluster.killAll();
-      for (int node : List.of(0, 1, 2)) {
-        DurabilityTest.copy(cluster.data(node).resolve("log"), backups.resolve("log-" + node));
-      }
-      cluster.run("up").succeeds();
+    try (var cluster = TestCluster.start(dir, 6, 1, "--no-balance", "--save-every=100")) {
+      backUpAllButTheShardsTables(cluster);
       cluster.run("split", 0, "--at", 8192).succeeds();
       cluster.run("split", 1, "--at", 12288).succeeds();
       cluster.run("split", 0, "--at", 4096).succeeds();
       for (int pass = 0; pass < 15; pass++) {
         write(cluster, 0);
       }
-      cluster.run("down").succeeds();
-      for (int node : List.of(0, 1, 2)) {
-        Folders.erase(cluster.data(node).resolve("log"));
-        DurabilityTest.copy(backups.resolve("log-" + node), cluster.data(node).resolve("log"));
-        cluster.start(node);
-      }
-
-      cluster.await("the topology lacks the splits", it -> it.shards().size() == 1);
+      putBackAllButTheShardsTables(cluster);
 
       assertThat(recover(cluster).out())
           .doesNotContain("had lost slots", "stale copy")
@@ -589,6 +570,30 @@ class RecoverTest {
           "another leads", it -> it.directoryLeader() != null && it.directoryLeader() != 0);
       assertAllRead(cluster, 1);
     }
+  }
+
+  /** The directory gets nodes of its own, since it saves its table within a minute. */
+  private void backUpAllButTheShardsTables(TestCluster cluster) throws IOException {
+    cluster.run("move", "directory", "--to", "3,4,5").succeeds();
+    cluster.await(
+        "its first nodes have erased it", _ -> cluster.marks("replica erased", 0, 1, 2) == 3);
+    cluster.awaitHealthy();
+    cluster.killAll();
+    new Backups(backups, cluster::data).take(List.of(0, 1, 2, 3, 4, 5));
+    cluster.run("up").succeeds();
+  }
+
+  private void putBackAllButTheShardsTables(TestCluster cluster) throws IOException {
+    cluster.run("down").succeeds();
+    for (int node = 0; node < 6; node++) {
+      for (String store : node < 3 ? List.of("log") : List.of("log", "table")) {
+        Folders.erase(cluster.data(node).resolve(store));
+        DurabilityTest.copy(
+            backups.resolve("node-" + node, store), cluster.data(node).resolve(store));
+      }
+      cluster.start(node);
+    }
+    cluster.await("the topology lacks the splits", it -> it.shards().size() == 1);
   }
 
   private static int writeUntil(

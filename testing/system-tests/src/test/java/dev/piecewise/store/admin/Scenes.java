@@ -8,6 +8,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,5 +86,23 @@ final class Scenes {
 
   private static Path unmounted(Path witness) {
     return witness.resolveSibling("unmounted");
+  }
+
+  /** A listing may miss both a new file and the one that it replaces. */
+  static long latestIndexIn(Path witness) {
+    return filesIn(witness).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.endsWith(".witness"))
+        .mapToLong(name -> Long.parseLong(name, name.lastIndexOf('-') + 1, name.indexOf('.'), 10))
+        .max()
+        .orElseGet(() -> latestIndexIn(witness));
+  }
+
+  static List<Path> filesIn(Path folder) {
+    try (var files = Files.list(folder)) {
+      return files.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

@@ -2,6 +2,8 @@ package dev.piecewise.store.admin;
 
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.assertNeverAnswers;
+import static dev.piecewise.store.admin.Scenes.filesIn;
+import static dev.piecewise.store.admin.Scenes.latestIndexIn;
 import static dev.piecewise.store.admin.Scenes.nodesThat;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,8 +13,6 @@ import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.witness.WitnessFile;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -206,16 +206,6 @@ class WitnessTest {
     }
   }
 
-  /** A listing may miss both a new file and the one that it replaces. */
-  private static long latestIndexIn(Path witness) {
-    return filesIn(witness).stream()
-        .map(file -> file.getFileName().toString())
-        .filter(name -> name.endsWith(".witness"))
-        .mapToLong(name -> Long.parseLong(name, name.lastIndexOf('-') + 1, name.indexOf('.'), 10))
-        .max()
-        .orElseGet(() -> latestIndexIn(witness));
-  }
-
   @Test
   void aLocalClusterCanBeMovedAndItsCopyLeavesItsWitnessAlone() throws Exception {
     Path moved = attic.resolve("moved");
@@ -257,13 +247,5 @@ class WitnessTest {
     String founding = filesIn(witness).getFirst().getFileName().toString().substring(0, 16);
     Path pipe = witness.resolve(new WitnessFile.Name(founding, 0, 1L << 60).toString());
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-  }
-
-  private static List<Path> filesIn(Path folder) {
-    try (var files = Files.list(folder)) {
-      return files.sorted().toList();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

@@ -80,8 +80,12 @@ final class FaultDomainChecks {
   }
 
   private static Check slowNode() {
-    PlacementScenario three = PlacementScenario.of(3, PolicyChecks.DIRECTORY, List.of(List.of(2, 0), List.of(2, 1), List.of(0, 2), List.of(1, 2)));
-Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
+    PlacementScenario three =
+        PlacementScenario.of(
+            3,
+            PolicyChecks.DIRECTORY,
+            List.of(List.of(2, 0), List.of(2, 1), List.of(0, 2), List.of(1, 2)));
+    Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
     for (int node : three.nodes()) {
       samplers = samplers.start(Sampler.FACE.at(node));
     }
@@ -93,7 +97,8 @@ Piece samplers = Piece.model("samplers").bind(_ -> new Sampler(), Sampler.FACE);
         .finishes(
             "a slow node leads nothing",
             view ->
-                three.isSettled(view) && groupsIn(view).noneMatch(it -> it.members().getFirst() == SLOW))
+                three.isSettled(view)
+                    && groupsIn(view).noneMatch(it -> it.members().getFirst() == SLOW))
         .reachesMark("lead taken from a slow node");
   }
 

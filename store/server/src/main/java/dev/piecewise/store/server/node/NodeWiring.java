@@ -30,7 +30,6 @@ import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
 import dev.piecewise.store.replication.Replication;
-import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
 import dev.piecewise.store.table.TableSettings;
@@ -122,7 +121,7 @@ public final class NodeWiring {
       Supplier<List<Integer>> tables,
       Supplier<WitnessStore> witnessStore) {
     PlacementSettings placement = config.tuning().placement();
-    var log = ReplicationSettings.standard();
+    var log = config.tuning().replication();
     var table = TableSettings.savingEvery(config.tuning().saveEvery());
     var participant =
         dev.piecewise.store.participant.ParticipantSettings.production(config.retention());

@@ -1,6 +1,8 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.store.placement.PlacementSettings;
+import dev.piecewise.store.replication.ReplicationSettings;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -26,6 +28,8 @@ import java.util.Optional;
  *     (journal/speed.md)
  * @param suspectAfterMillis how long a ping may go unanswered before its node is taken for dead
  * @param repairAfterSeconds how long a node is silent before its replicas are made elsewhere
+ * @param demoteAfterSeconds how long a member of three stays unreachable before it loses its vote,
+ *     so that the other two may restart; 0 for never. See journal/local-restarts.md for the cost
  * @param balance whether replicas and leaders are spread evenly without being asked
  * @param balanceAfterSeconds how long the balancer keeps still after a move or a split
  * @param splitAtKeys a shard with more keys is split; 0 for never. It keeps shards small without an
@@ -43,12 +47,13 @@ public record Tuning(
     Integer linkDelayMicros,
     Integer suspectAfterMillis,
     Integer repairAfterSeconds,
+    Integer demoteAfterSeconds,
     Boolean balance,
     Integer balanceAfterSeconds,
     Long splitAtKeys,
     RecordingPlan recording) {
   public static final Tuning DEFAULT =
-      new Tuning(null, null, null, null, null, null, null, null, null, null, null, null);
+      new Tuning(null, null, null, null, null, null, null, null, null, null, null, null, null);
 
   public Tuning {
     allowFlush = Objects.requireNonNullElse(allowFlush, false);
@@ -58,6 +63,7 @@ public record Tuning(
     linkDelayMicros = Objects.requireNonNullElse(linkDelayMicros, 0);
     suspectAfterMillis = Objects.requireNonNullElse(suspectAfterMillis, 50);
     repairAfterSeconds = Objects.requireNonNullElse(repairAfterSeconds, 30);
+    demoteAfterSeconds = Objects.requireNonNullElse(demoteAfterSeconds, 10);
     balance = Objects.requireNonNullElse(balance, true);
     balanceAfterSeconds = Objects.requireNonNullElse(balanceAfterSeconds, 30);
     recording = Objects.requireNonNullElse(recording, RecordingPlan.NONE);
@@ -65,6 +71,9 @@ public record Tuning(
     ClusterConfig.require(
         repairAfterSeconds >= 2 && repairAfterSeconds <= 1_000_000_000,
         "the wait before a repair is from 2 to a billion seconds");
+    ClusterConfig.require(
+        demoteAfterSeconds >= 0 && demoteAfterSeconds <= 1_000_000,
+        "the wait before a demotion is from 0, for never, to a million seconds");
     ClusterConfig.require(suspectAfterMillis > 0, "the wait before a suspicion must be above zero");
     ClusterConfig.require(balanceAfterSeconds >= 0, "the balancer's wait cannot be negative");
     ClusterConfig.require(splitAtKeys >= 0, "the keys to split at cannot be negative");
@@ -87,10 +96,15 @@ public record Tuning(
         linkDelayMicros,
         suspectAfterMillis,
         repairAfterSeconds,
+        demoteAfterSeconds,
         balance,
         balanceAfterSeconds,
         splitAtKeys,
         recording);
+  }
+
+  ReplicationSettings replication() {
+    return ReplicationSettings.standard().demotingAfter(Duration.ofSeconds(demoteAfterSeconds));
   }
 
   PlacementSettings placement() {
