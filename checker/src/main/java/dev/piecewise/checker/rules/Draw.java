@@ -1,5 +1,7 @@
 package dev.piecewise.checker.rules;
 
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +12,22 @@ import java.util.stream.Stream;
  * name, so all machines of the run agree, and a trace needs only the number.
  */
 public record Draw(int number) {
-  /** One of the values that a setting may have. */
+  private record Shape(List<Method> accessors, Constructor<?> constructor) {}
+
+private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
+  @Override
+  protected Shape computeValue(Class<?> type) {
+    List<Method> accessors = Stream.of(type.getRecordComponents()).map(RecordComponent::getAccessor).toList();
+    Class<?>[] types = accessors.stream().map(Method::getReturnType).toArray(Class<?>[]::new);
+    try {
+      return new Shape(accessors, type.getDeclaredConstructor(types));
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("a record has a canonical constructor", e);
+    }
+  }
+};
+
+/** One of the values that a setting may have. */
   public <T> T oneOf(String setting, List<T> values) {
     long mixed = (number * 0x9E3779B97F4A7C15L + setting.hashCode()) * 0xBF58476D1CE4E5B9L;
     mixed = (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
@@ -35,19 +52,16 @@ public record Draw(int number) {
     if (!(first instanceof Record)) {
       return first instanceof Integer || first instanceof Long ? oneOf(path, samples) : first;
     }
-    RecordComponent[] components = first.getClass().getRecordComponents();
+    Shape shape = SHAPES.get(first.getClass());
     var values = new ArrayList<Object>();
-    for (RecordComponent component : components) {
+    for (Method accessor : shape.accessors()) {
       var offered = new ArrayList<Object>();
       for (Object sample : samples) {
-        offered.add(component.getAccessor().invoke(sample));
+        offered.add(accessor.invoke(sample));
       }
-      values.add(mix(path + "." + component.getName(), offered));
+      values.add(mix(path + "." + accessor.getName(), offered));
     }
-    return first
-        .getClass()
-        .getConstructor(
-            Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+    return shape.constructor()
         .newInstance(values.toArray());
   }
 }

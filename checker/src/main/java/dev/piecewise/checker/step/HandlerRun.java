@@ -1,5 +1,7 @@
 package dev.piecewise.checker.step;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import static dev.piecewise.checker.step.StepInput.kindOf;
 
 import dev.piecewise.checker.Violation;
@@ -65,14 +67,18 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       AddressOwner home,
       MachineState machineState,
       StepInput stepInput,
-      Choices choices,
-      boolean audited) {
-    var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
+      Choices choices, boolean audited) {
+return run(closedSystem, home, machineState, stepInput, choices, audited, null);
+}
+
+/** The same, given what the machine {@linkplain MachineState#offers offers}, unless that is null. */
+public static HandlerEffects run(ClosedSystem closedSystem, AddressOwner home, MachineState machineState, StepInput stepInput, Choices choices, boolean audited, Map<StepInput.Act, Consumer<ModelContext>> offers) {
+var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
     SearchWorker.enter(handlerRun);
     NondeterminismDetector.begin(null);
     Throwable thrown = null;
     try {
-      handlerRun.dispatch();
+      handlerRun.dispatch(offers);
     } catch (RuntimeException | Error e) {
       thrown = e;
     }
@@ -102,7 +108,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
     return handlerRun.handlerEffects;
   }
 
-  private void dispatch() {
+  private void dispatch(Map<StepInput.Act, Consumer<ModelContext>> offers) {
     switch (stepInput) {
       case StepInput.Start _ -> {
         machineState.awaitsStart = false;
@@ -116,7 +122,7 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       }
       case StepInput.Synced _ -> remind(machineState.storage().finishSync());
       case StepInput.Act act ->
-          ActionCollector.of((Spontaneous) machineState.machine, self, piece())
+          (offers != null ? offers : machineState.offers(closedSystem, home))
               .get(act)
               .accept(this);
       case StepInput.BackUp _ -> machineState.storage().backUp();

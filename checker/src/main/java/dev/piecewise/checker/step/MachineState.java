@@ -1,5 +1,8 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.machine.ModelContext;
+import java.util.function.Consumer;
+import java.util.Set;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.module.PrimitivePiece;
@@ -194,6 +197,16 @@ public final class MachineState {
 
   /** The steps that need no message. */
   public List<StepInput> ownInputs(ClosedSystem closedSystem, AddressOwner home) {
+  return ownInputs(closedSystem, home, offers(closedSystem, home).keySet());
+}
+
+/** The spontaneous steps of its machine. They hold until that next changes. */
+public Map<StepInput.Act, Consumer<ModelContext>> offers(ClosedSystem closedSystem, AddressOwner home) {
+  return !awaitsStart && machine instanceof Spontaneous model ? ActionCollector.of(model, home.address(), closedSystem.nameOf(home.part())) : Map.of();
+}
+
+/** The steps that need no message, given its {@link #offers}. */
+public List<StepInput> ownInputs(ClosedSystem closedSystem, AddressOwner home, Set<StepInput.Act> offered) {
     Ref<?> address = home.address();
     var inputs = new ArrayList<StepInput>();
     Faults faults = closedSystem.check.faults();
@@ -215,9 +228,7 @@ public final class MachineState {
     if (simulatedDisk != null && simulatedDisk.isSyncing()) {
       inputs.add(new StepInput.Synced(address));
     }
-    if (machine instanceof Spontaneous model) {
-      inputs.addAll(ActionCollector.of(model, address, closedSystem.nameOf(home.part())).keySet());
-    }
+    inputs.addAll(offered);
     return inputs;
   }
 

@@ -133,7 +133,10 @@ final class ClassLayout {
    */
   final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
 
-  private final Constructor<?> constructor;
+  /** Null until it is asked for. */
+private volatile FieldReader reader;
+
+private final Constructor<?> constructor;
   private final ObjectInstantiator<?> instantiator;
 
   static ClassLayout of(Object object) {
@@ -234,7 +237,15 @@ final class ClassLayout {
     };
   }
 
-  Object get(Object object, int field) {
+  /** For a class that is read at every step. It takes longer to make than a few reads do. */
+FieldReader reader() {
+  if (reader == null) {
+    reader = FieldReader.generate(type, fields).orElse(this::get);
+  }
+  return reader;
+}
+
+Object get(Object object, int field) {
     try {
       return fields[field].get(object);
     } catch (IllegalAccessException e) {

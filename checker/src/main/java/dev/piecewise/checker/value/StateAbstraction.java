@@ -65,11 +65,12 @@ public final class StateAbstraction {
   private long fields(
       Object object, ClassLayout classLayout, int place, int depth, boolean single) {
     long hash = 5;
+FieldReader reader = classLayout.reader();
     for (int field = 0; field < classLayout.fields.length; field++) {
       hash =
           mix(
               hash,
-              trace(classLayout.get(object, field), 31 * place + field + 1, depth + 1, single));
+              trace(reader.get(object, field), 31 * place + field + 1, depth + 1, single));
     }
     return hash;
   }

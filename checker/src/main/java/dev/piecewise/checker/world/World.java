@@ -1,5 +1,7 @@
 package dev.piecewise.checker.world;
 
+import dev.piecewise.machine.ModelContext;
+import java.util.function.Consumer;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
@@ -53,7 +55,8 @@ public final class World extends StateView {
     final AddressOwner home;
     MachineState machineState;
     final List<EnabledStep> own = new ArrayList<>();
-    int lastQuestion;
+    Map<StepInput.Act, Consumer<ModelContext>> offers;
+int lastQuestion;
 
     /** Those of the running machine. Null until its first step. */
     List<StepRules> rules;
@@ -413,7 +416,7 @@ public final class World extends StateView {
     } else {
       handlerEffects =
           HandlerRun.run(
-              closedSystem, resident.home, resident.machineState, stepInput, choices, false);
+              closedSystem, resident.home, resident.machineState, stepInput, choices, false, resident.offers);
     }
     InFlightMessage asked = handlerEffects.lastRemote();
     if (asked != null) {
@@ -509,7 +512,8 @@ public final class World extends StateView {
           (MachineState) resident.machineState.freeze(closedSystem, resident.home).thaw();
     }
     resident.own.clear();
-    for (StepInput stepInput : resident.machineState.ownInputs(closedSystem, resident.home)) {
+resident.offers = resident.machineState.offers(closedSystem, resident.home);
+    for (StepInput stepInput : resident.machineState.ownInputs(closedSystem, resident.home, resident.offers.keySet())) {
       resident.own.add(
           new EnabledStep(
               stepInput, resident.home, resident.home.address().node(), resident.home.part()));
