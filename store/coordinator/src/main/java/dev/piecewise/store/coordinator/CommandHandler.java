@@ -10,6 +10,8 @@ import java.util.Optional;
 interface CommandHandler {
   static CommandHandler of(Command command, CoordinatorSettings coordinatorSettings) {
     return switch (command) {
+      case Command.Run run when SnapshotRead.suits(run.ops()) ->
+          new SnapshotRead(run.ops(), coordinatorSettings.readPasses());
       case Command.Run run -> new PlainTransaction(run.ops());
       case Command.Batch batch -> new PlainTransaction(batch.ops());
       case Command.RunOnce once -> new IdempotentTransaction(once, coordinatorSettings.retention());

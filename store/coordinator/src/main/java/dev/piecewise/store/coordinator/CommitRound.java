@@ -184,8 +184,8 @@ final class CommitRound implements ShardRound {
     return writes && !declined;
   }
 
-  /** Whether it shows the state of several shards, and changes nothing. */
-  boolean onlyReadsAcrossShards() {
+  @Override
+  public boolean onlyReadsAcrossShards() {
     return !mayWrite() && votes.size() > 1;
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param withdrawTicks the further wait after which it is answered {@code InDoubt}
  * @param pageKeys the most keys to ask of a shard at once
  * @param retention how long shards keep ids, which is how far off a deadline may be
+ * @param readPasses how often a {@link SnapshotRead} may read its keys before it locks them
  */
 public record CoordinatorSettings(
     Duration tick,
@@ -25,7 +26,34 @@ public record CoordinatorSettings(
     int patienceTicks,
     int withdrawTicks,
     int pageKeys,
-    Duration retention) {
+    Duration retention,
+    int readPasses) {
+  private static final int READ_PASSES = 6;
+
+  public CoordinatorSettings(
+      Duration tick,
+      Admission admission,
+      int eagerRetries,
+      int quietTicks,
+      int resendTicks,
+      int downTicks,
+      int patienceTicks,
+      int withdrawTicks,
+      int pageKeys,
+      Duration retention) {
+    this(
+        tick,
+        admission,
+        eagerRetries,
+        quietTicks,
+        resendTicks,
+        downTicks,
+        patienceTicks,
+        withdrawTicks,
+        pageKeys,
+        retention,
+        READ_PASSES);
+  }
 
   /**
    * How much work is admitted. Memory is counted by {@link OpenRequest#weight}.
@@ -106,6 +134,14 @@ public record CoordinatorSettings(
   }
 
   public CoordinatorSettings withRetention(Duration time) {
+    return with(time, readPasses);
+  }
+
+  public CoordinatorSettings withReadPasses(int passes) {
+    return with(retention, passes);
+  }
+
+  private CoordinatorSettings with(Duration time, int passes) {
     return new CoordinatorSettings(
         tick,
         admission,
@@ -116,6 +152,7 @@ public record CoordinatorSettings(
         patienceTicks,
         withdrawTicks,
         pageKeys,
-        time);
+        time,
+        passes);
   }
 }

@@ -228,9 +228,7 @@ final class RequestScheduler {
       context.mark("checked the quorums of a batch");
       runningRequest.quorumChecked = true;
       start(runningRequest, context);
-    } else if (runningRequest.spansRecovery
-        && shardRound instanceof CommitRound round
-        && round.onlyReadsAcrossShards()) {
+    } else if (runningRequest.spansRecovery && shardRound.onlyReadsAcrossShards()) {
       context.mark("read again after a shard's recovery");
       start(runningRequest, context);
     } else {

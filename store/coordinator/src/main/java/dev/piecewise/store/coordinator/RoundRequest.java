@@ -10,6 +10,9 @@ sealed interface RoundRequest {
   /** Does all of this or none. The reply is one vote, as if one shard held every key. */
   record Commit(Optional<IdClaim> claim, List<Op> ops) implements RoundRequest {}
 
+  /** The next pass of a read, which knows how to cut it. */
+  record Pass(SnapshotRead read) implements RoundRequest {}
+
   /** What the vote on a claim would be. */
   record LookUp(IdClaim claim) implements RoundRequest {}
 

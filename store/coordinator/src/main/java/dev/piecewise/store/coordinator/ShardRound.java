@@ -32,6 +32,7 @@ interface ShardRound {
             ? new CommitRound(attemptId, transactionAge, partitionedTransaction, writes, self)
             : read(attemptId, partitionedTransaction.parts().getFirst(), self);
       }
+      case RoundRequest.Pass(SnapshotRead read) -> read.nextRound(attemptId, map, self);
       case RoundRequest.LookUp(Subtransaction.IdClaim idClaim) ->
           read(attemptId, new Subtransaction(Optional.of(idClaim), List.of()), self);
       case RoundRequest.Expire(Subtransaction.IdClaim idClaim) -> {
@@ -49,7 +50,7 @@ interface ShardRound {
     };
   }
 
-  private static ShardRound read(
+  static ShardRound read(
       AttemptId attemptId, Subtransaction subtransaction, Ref<Shard.Reply> self) {
     return new Query(
         attemptId, subtransaction.slot(), new Shard.Read(attemptId, subtransaction, self));
@@ -73,6 +74,11 @@ interface ShardRound {
 
   /** Whether the round may have changed something, or still may. If not, it can be dropped. */
   boolean mayWrite();
+
+  /** Whether it shows the state of several shards, and changes nothing. */
+  default boolean onlyReadsAcrossShards() {
+    return false;
+  }
 
   /** Nothing more will be heard for it. */
   default void drop(RoutingTable routingTable, Context context) {}

@@ -19,6 +19,7 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.coordinator.CoordinatorSettings;
 import dev.piecewise.store.coordinator.checks.CoordinatorPieces;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.placement.DirectoryProtocol;
@@ -70,6 +71,9 @@ final class RollbackChecks {
         sole.check("after-a-commit")
             .reachesMark(OBJECTED, UNVERIFIED)
             .search(sole.afterLosing(Stage.COMMITTED, 600)),
+        sole.check("unlocked-reads", CoordinatorPieces.PATIENT)
+            .reachesMark("found a part unchanged")
+            .search(sole.afterLosing(Stage.COMMITTED, 300)),
         sole.check("after-a-vote").reachesMark(DROPPED).search(sole.afterLosing(Stage.VOTED, 600)),
         sole.check("silent-shard")
             .reachesMark("attempt names an unchecked shard", "deferred rollback check failed")
@@ -96,7 +100,12 @@ final class RollbackChecks {
                         8)));
   }
 
+  /** Its reads lock at once, as they otherwise do only while two of their shards keep changing. */
   private Check check(String name) {
+    return check(name, CoordinatorPieces.PATIENT.withReadPasses(0));
+  }
+
+  private Check check(String name, CoordinatorSettings settings) {
     int front = holders.size();
     var sites = PlacementScenario.of(front + 1, List.of(front), shards);
     List<Ref<Store.Request>> coordinator = List.of(Store.COORDINATOR.at(front));
@@ -107,8 +116,7 @@ final class RollbackChecks {
             .and(sites.witness())
             .and(ReshardingChecks.replicas(sites))
             .and(
-                CoordinatorPieces.real(
-                        coordinator, sites.founding().map(), CoordinatorPieces.PATIENT)
+                CoordinatorPieces.real(coordinator, sites.founding().map(), settings)
                     .watchedBy("whole transactions", WholeTransactionMonitor::new))
             .watchedBy("the first transaction", FirstTransaction::new);
     return Check.named("store.rollback." + name)

@@ -140,6 +140,10 @@ public final class CoordinatorChecks implements Suite {
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
             .search(Search.deep(LOOSE, 1000, 300)),
+        CoordinatorScenario.large(CoordinatorWorkload.snapshots())
+            .refinement("refines.snapshots")
+            .reachesMark(COMMITTED, "found a part unchanged", "locked for a snapshot")
+            .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(0).mishaps(0), 2000, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")

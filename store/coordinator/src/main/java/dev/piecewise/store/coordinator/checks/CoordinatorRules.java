@@ -127,11 +127,12 @@ final class CoordinatorRules implements StepRules {
     }
   }
 
-  /** The reads by which a batch checks its quorums share a name. */
+  /** The reads by which a batch checks its quorums share a name, as do those of a pass. */
   private void checkRead(Transition step, Shard.Read read) {
     if (!byId.containsKey(read.attempt())) {
       checkPart(step, read.attempt(), List.of(read.part().slot()), read.part(), true);
     }
+    byId.get(read.attempt()).parts.putIfAbsent(read.part().slot(), read.part());
   }
 
   private void checkPart(
@@ -202,7 +203,8 @@ final class CoordinatorRules implements StepRules {
     switch (reply.answer()) {
       case CommandResult.Committed _ ->
           step.require(
-              since.stream().anyMatch(it -> shows(it, work, RecordedOutcome.COMMITTED)),
+              since.stream().anyMatch(it -> shows(it, work, RecordedOutcome.COMMITTED))
+                  || since.stream().filter(it -> isPassOf(it, work)).count() >= 2,
               "a commit is answered only after a yes from every part, or from the id's record",
               work);
       case CommandResult.Declined declined ->
@@ -216,6 +218,15 @@ final class CoordinatorRules implements StepRules {
       }
       default -> {}
     }
+  }
+
+  /** Whether some work only reads, and an attempt has heard the versions of all its keys. */
+  private static boolean isPassOf(Attempt attempt, Work work) {
+    List<Op> asked = attempt.parts.values().stream().flatMap(it -> it.ops().stream()).toList();
+    return attempt.isRead
+        && !work.mayWrite()
+        && attempt.count(Vote.Yes.class) == attempt.parts.size()
+        && work.opsByKey().stream().allMatch(op -> asked.contains(new Op.Version(op.key())));
   }
 
   /** Whether the votes on an attempt show that some work has committed, or was declined. */

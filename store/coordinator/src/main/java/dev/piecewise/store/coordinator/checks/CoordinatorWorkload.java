@@ -153,6 +153,18 @@ record CoordinatorWorkload(
             List.of(pay(C, B, 1), AUDIT, run(new Op.Get(B)))));
   }
 
+  /** One client audits while the others keep moving money, and one makes a single shard hot. */
+  static CoordinatorWorkload snapshots() {
+    Command touch = run(new Op.Add(A, 0));
+    return new CoordinatorWorkload(
+        1,
+        true,
+        List.of(
+            List.of(AUDIT, AUDIT, AUDIT),
+            List.of(pay(B, A, 1), pay(A, C, 1), pay(C, B, 1), pay(B, C, 1)),
+            List.of(touch, touch, touch)));
+  }
+
   /** More of the same, and more at once than a coordinator takes. */
   static CoordinatorWorkload busyLedger() {
     Command first = once("{a}1", RunOnce.NO_DEADLINE, transfer(B, C, 2));
