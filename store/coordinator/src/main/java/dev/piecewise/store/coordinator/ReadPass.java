@@ -95,7 +95,7 @@ final class ReadPass implements ShardRound {
         var ops = new ArrayList<Op>(asksForValues(part) ? own : List.of());
         own.stream().map(Op::key).distinct().forEach(key -> ops.add(new Op.Version(key)));
         var read = new Shard.Read(attemptId, new Subtransaction(Optional.empty(), ops), self);
-        calls.add(new Call(parts.slots().get(part), read));
+        calls.add(new Call(parts.slots().get(part), new Shard.JointRead(read, parts.slots())));
       }
     }
     return calls;

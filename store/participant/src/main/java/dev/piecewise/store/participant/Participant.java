@@ -328,6 +328,8 @@ public final class Participant implements Machine<Object> {
     switch (message) {
       case Shard.Prepare prepare when uncheckedSlots.includeAny(prepare.slots()) ->
           context.mark("attempt names an unchecked shard");
+      case Shard.JointRead read when uncheckedSlots.includeAny(read.slots()) ->
+          context.mark("read names an unchecked shard");
       case Shard.Request request -> {
         context.observe(context.self(), request);
         shardLeader.take(request, context);
@@ -402,6 +404,7 @@ public final class Participant implements Machine<Object> {
           case Shard.Prepare prepare -> prepare.client();
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
+          case Shard.JointRead joint -> joint.read().client();
           case Shard.Expire expire -> expire.lookup().client();
           case Shard.Scan scan -> scan.client();
           case Shard.Count count -> count.client();

@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,11 +21,17 @@ import java.util.Optional;
  * change of leader can make one short. The next leader goes on with the generation, and with the
  * sweep.
  *
- * <p>Undated ids are never forgotten, and may be very many. So once a sweep has found nothing else
- * among the ids, later ones end before them, until a dated id is written. See journal/dated-ids.md.
+ * <p>Undated ids are never forgotten, and may be very many. So a sweep reads the ids only once the
+ * dated ones are a fair share of them, and its cost is in proportion to what expires. See
+ * journal/dated-ids.md.
  */
 final class RetentionSweeper {
   private static final long UNKNOWN = -1;
+
+  /** A sweep reads at most so many permanent ids for each dated one, beyond its free pages. */
+  private static final int PERMANENT_PER_DATED = 4;
+
+  private static final int FREE_PAGES = 4;
 
   private final long reign;
   private final WritePipeline writePipeline;
@@ -44,11 +51,15 @@ final class RetentionSweeper {
   /** Where the sweep goes on, or null between sweeps. */
   private Bytes sweepFrom;
 
-  /**
-   * What {@link Keyspace#datedIdsWritten} was when a sweep of all ids began, if that has found only
-   * permanent ones so far. Otherwise {@link #UNKNOWN}.
-   */
-  private long onlyPermanentAt = UNKNOWN;
+  /** About how many ids were not permanent when {@link Keyspace#datedIdsWritten} was as noted. */
+  private long datedIds = UNKNOWN;
+
+  private long writtenWhenCounted;
+
+  /** The same two for the sweep that is under way, if it has seen all ids so far. */
+  private long datedIdsLeft = UNKNOWN;
+
+  private long writtenBeforeSweep;
 
   private Bytes sweepEnd = RowKeys.EXPIRING_TO;
   private boolean sweepDue;
@@ -82,7 +93,7 @@ final class RetentionSweeper {
   /** A child reads its table again when the copy ends, and the row that it found may be gone. */
   void dropProgress() {
     timer.recover(0);
-    onlyPermanentAt = UNKNOWN;
+    datedIds = UNKNOWN;
   }
 
   /** The rows of a torn table may be of different generations. */
@@ -90,6 +101,7 @@ final class RetentionSweeper {
     if (progress.generation() == keyspace.judge().generation()) {
       timer.recover(progress.elapsedMillis());
     }
+    datedIds = progress.datedIds().orElse(UNKNOWN);
     sweepDue = progress.sweepFrom().isPresent();
     sweepStart = progress.sweepFrom().orElse(RowKeys.EXPIRING_FROM);
   }
@@ -122,12 +134,17 @@ final class RetentionSweeper {
       return;
     }
     Optional<Bytes> sweep = Optional.ofNullable(sweepDue ? sweepStart : sweepFrom);
-    if (timer.elapsedMillis() == 0 && sweep.isEmpty()) {
+    Optional<Long> dated =
+        datedIds == UNKNOWN || costlyPermanentIds() <= 0
+            ? Optional.empty()
+            : Optional.of(datedIdsNow());
+    if (timer.elapsedMillis() == 0 && sweep.isEmpty() && dated.isEmpty()) {
       writePipeline.delete(RowKeys.AGING);
     } else {
       long generation = keyspace.judge().generation();
       writePipeline.put(
-          RowKeys.AGING, new ShardRow.RetentionProgress(generation, timer.elapsedMillis(), sweep));
+          RowKeys.AGING,
+          new ShardRow.RetentionProgress(generation, timer.elapsedMillis(), sweep, dated));
     }
   }
 
@@ -143,16 +160,35 @@ final class RetentionSweeper {
   }
 
   private void chooseSweepEnd() {
-    long written = keyspace.datedIdsWritten();
-    boolean fromTheStart = sweepFrom.equals(RowKeys.EXPIRING_FROM);
-    sweepEnd = fromTheStart && onlyPermanentAt == written ? RowKeys.IDS_FROM : RowKeys.EXPIRING_TO;
+    boolean seesAll = sweepFrom.compareTo(RowKeys.IDS_FROM) <= 0;
+    boolean worthIt =
+        datedIds == UNKNOWN
+            || PERMANENT_PER_DATED * datedIdsNow() > Math.max(0, costlyPermanentIds());
+    sweepEnd = seesAll && !worthIt ? RowKeys.IDS_FROM : RowKeys.EXPIRING_TO;
+    writtenBeforeSweep = keyspace.datedIdsWritten();
     // A scan does not show what is yet to be committed.
-    boolean seesAll =
-        fromTheStart
-            && writePipeline.uncommitted().stream()
-                .noneMatch(
-                    it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent());
-    onlyPermanentAt = seesAll ? written : UNKNOWN;
+    datedIdsLeft =
+        seesAll && worthIt
+            ? writePipeline.uncommitted().stream()
+                .filter(
+                    it -> it instanceof Disk.Put(_, ShardRow.OutcomeRecord id) && !id.permanent())
+                .count()
+            : UNKNOWN;
+  }
+
+  private long datedIdsNow() {
+    return Math.max(0, datedIds) + keyspace.datedIdsWritten() - writtenWhenCounted;
+  }
+
+  private long costlyPermanentIds() {
+    return keyspace.count().permanentIds() - (long) FREE_PAGES * pageRows;
+  }
+
+  /** A sweep should end within half a generation. One that finds mostly garbage is behind. */
+  private Duration pause(boolean behind) {
+    long pages = 1 + (keyspace.count().permanentIds() + datedIdsNow()) / pageRows;
+    Duration inTime = retention.time().dividedBy(2L * retention.generations() * pages);
+    return Collections.min(List.of(inTime, retention.pause().dividedBy(behind ? 16 : 1)));
   }
 
   void askForPage(Context context) {
@@ -173,7 +209,7 @@ final class RetentionSweeper {
           context.mark("kept an id for ever");
           continue;
         }
-        onlyPermanentAt = UNKNOWN;
+        datedIdsLeft += datedIdsLeft == UNKNOWN ? 0 : 1;
         if (voteEvaluator.mayForget(id.generation())) {
           old.add(row.key());
         }
@@ -181,13 +217,25 @@ final class RetentionSweeper {
     }
     sweepFrom = page.size() < pageRows ? null : RowKeys.after(page.getLast().key());
     if (sweepFrom != null) {
-      // A sweep that finds mostly garbage has fallen behind, and hurries.
-      boolean behind = 2 * old.size() > page.size();
-      context.setTimer(LeaderTimer.SWEEP, retention.pause().dividedBy(behind ? 16 : 1));
+      context.setTimer(LeaderTimer.SWEEP, pause(2 * old.size() > page.size()));
     } else {
-      logProgress();
+      endSweep();
     }
     return new RowTask.Expiry(List.copyOf(old));
+  }
+
+  private void endSweep() {
+    if (datedIdsLeft != UNKNOWN) {
+      datedIds = datedIdsLeft;
+      writtenWhenCounted = writtenBeforeSweep;
+      datedIdsLeft = UNKNOWN;
+    }
+    logProgress();
+  }
+
+  private void uncount() {
+    datedIds -= datedIds > 0 ? 1 : 0;
+    datedIdsLeft -= datedIdsLeft > 0 ? 1 : 0;
   }
 
   void expire(RowTask.Expiry expiry, Context context) {
@@ -217,9 +265,11 @@ final class RetentionSweeper {
     if (until == TransactionIds.NO_DEADLINE) {
       context.mark("counted an id of an earlier release");
       keyspace.makePermanent(row, id);
+      uncount();
     } else if (clocks.hasPassed(until)) {
       context.mark("forgot an id");
       keyspace.forgetId(row);
+      uncount();
     } else {
       context.mark("kept an id until its deadline");
     }

@@ -150,8 +150,10 @@ public sealed interface ShardRow extends Table.Sized {
    *
    * @param elapsedMillis at least so much of this generation has passed
    * @param sweepFrom where an unfinished sweep goes on
+   * @param datedIds about how many there are. Empty if that is unknown, or cheap to find out
    */
-  record RetentionProgress(long generation, long elapsedMillis, Optional<Bytes> sweepFrom)
+  record RetentionProgress(
+      long generation, long elapsedMillis, Optional<Bytes> sweepFrom, Optional<Long> datedIds)
       implements ShardRow {}
 
   /**

@@ -88,7 +88,8 @@ class ElectionsTest {
     child.rows.put(RowKeys.GENERATION, new ShardRow.Generation(1, 0));
     child.rows.put(
         RowKeys.AGING,
-        new ShardRow.RetentionProgress(1, generation.toMillis() - 1, Optional.empty()));
+        new ShardRow.RetentionProgress(
+            1, generation.toMillis() - 1, Optional.empty(), Optional.empty()));
     child.rows.put(
         RowKeys.INHERITANCE, new ShardRow.LastReceivedChunk(new SplitTransfer.ChunkId(1, 1, 9, 0)));
     store.simulation.runFor(generation.minusSeconds(2));

@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +111,34 @@ class ParticipantTest {
     assertThat(store.run(claim(id, NO_DEADLINE.until(deadline)))).isInstanceOf(Vote.Yes.class);
     store.simulation.runFor(RETENTION.multipliedBy(2));
     assertThat(store.tables.getFirst().rows).doesNotContainKey(RowKeys.id(id));
+  }
+
+  @Test
+  void manyPermanentIdsAreReadOnlyOnceEnoughDatedOnesHaveGathered() {
+    SimulatedStore store = store(1);
+    keys(5_000).forEach(id -> store.transact(List.of(claim(id, NO_DEADLINE)), _ -> {}));
+    store.simulation.runFor(RETENTION.multipliedBy(4));
+    assertThat(store.simulation.marked("kept an id for ever")).isEqualTo(5_000);
+
+    claimDatedIdsAndOutliveThem(store, 10);
+    assertThat(store.simulation.marked("kept an id for ever")).isEqualTo(5_000);
+
+    claimDatedIdsAndOutliveThem(store, 1_500);
+    assertThat(store.simulation.marked("forgot an id")).isEqualTo(1_510);
+  }
+
+  private static void claimDatedIdsAndOutliveThem(SimulatedStore store, int count) {
+    long deadline = store.simulation.nowMicros() / 1_000 + RETENTION.toMillis();
+    for (Bytes key : keys(count)) {
+      Bytes id = TransactionIds.dated(key.utf8(), deadline);
+      store.transact(List.of(claim(id, NO_DEADLINE.until(deadline))), _ -> {});
+    }
+    store.simulation.runFor(RETENTION.dividedBy(2));
+    store
+        .tables
+        .getFirst()
+        .beginNextReign(store.simulation.contextOf(Shard.at(0, 0).as(Table.REPLICA)));
+    store.simulation.runFor(RETENTION.multipliedBy(2));
   }
 
   @Test

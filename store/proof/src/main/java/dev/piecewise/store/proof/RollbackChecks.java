@@ -74,6 +74,9 @@ final class RollbackChecks {
         sole.check("unlocked-reads", CoordinatorPieces.PATIENT)
             .reachesMark("found a part unchanged")
             .search(sole.afterLosing(Stage.COMMITTED, 300)),
+        sole.check("unlocked-reads-of-a-silent-shard", CoordinatorPieces.PATIENT)
+            .reachesMark("read names an unchecked shard")
+            .search(sole.onceDeferred(sole.afterLosing(Stage.COMMITTED, 20_000))),
         sole.check("after-a-vote").reachesMark(DROPPED).search(sole.afterLosing(Stage.VOTED, 600)),
         sole.check("silent-shard")
             .reachesMark("attempt names an unchecked shard", "deferred rollback check failed")

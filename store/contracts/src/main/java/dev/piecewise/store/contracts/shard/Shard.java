@@ -97,6 +97,18 @@ public final class Shard {
       implements Request {}
 
   /**
+   * A read whose answer will be joined with those of other shards. A shard drops it while it has
+   * yet to compare its log with one of theirs, since the two may show half of a transaction.
+   *
+   * @param slots the {@link Subtransaction#slot} of every part, this one included
+   */
+  public record JointRead(Read read, List<Integer> slots) implements Request {
+    public JointRead {
+      slots = List.copyOf(slots);
+    }
+  }
+
+  /**
    * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the
    * shard agrees, it first makes every deadline up to that one expire, for good. So the answer is
    * {@link Vote.Known}, {@link Vote.Expired}, or a yes if the deadline is still open.

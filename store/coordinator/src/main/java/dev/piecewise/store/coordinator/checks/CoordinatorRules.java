@@ -101,6 +101,8 @@ final class CoordinatorRules implements StepRules {
           switch (message) {
             case Shard.Prepare it -> checkPart(step, it.attempt(), it.slots(), it.part(), false);
             case Shard.Read it -> checkRead(step, it);
+            case Shard.JointRead it ->
+                checkPart(step, it.read().attempt(), it.slots(), it.read().part(), true);
             case Shard.Expire it -> checkRead(step, it.lookup());
             case Shard.Decide it -> checkDecision(step, it);
             case Store.Reply it -> checkReply(step, open.remove(new Tag(to, it.tag())), it);
@@ -127,12 +129,11 @@ final class CoordinatorRules implements StepRules {
     }
   }
 
-  /** The reads by which a batch checks its quorums share a name, as do those of a pass. */
+  /** The reads by which a batch checks its quorums share a name. */
   private void checkRead(Transition step, Shard.Read read) {
     if (!byId.containsKey(read.attempt())) {
       checkPart(step, read.attempt(), List.of(read.part().slot()), read.part(), true);
     }
-    byId.get(read.attempt()).parts.putIfAbsent(read.part().slot(), read.part());
   }
 
   private void checkPart(
@@ -225,7 +226,7 @@ final class CoordinatorRules implements StepRules {
     List<Op> asked = attempt.parts.values().stream().flatMap(it -> it.ops().stream()).toList();
     return attempt.isRead
         && !work.mayWrite()
-        && attempt.count(Vote.Yes.class) == attempt.parts.size()
+        && attempt.count(Vote.Yes.class) == attempt.slots.size()
         && work.opsByKey().stream().allMatch(op -> asked.contains(new Op.Version(op.key())));
   }
 

@@ -48,6 +48,7 @@ final class AnswerRules {
   void note(Object input) {
     switch (input) {
       case Shard.Read read -> questions.putIfAbsent(read.attempt(), sent);
+      case Shard.JointRead joint -> note(joint.read());
       case Shard.Expire expire -> questions.putIfAbsent(expire.lookup().attempt(), sent);
       case Shard.Scan scan -> questions.putIfAbsent(scan.attempt(), sent);
       case Shard.Count count -> questions.putIfAbsent(count.attempt(), sent);

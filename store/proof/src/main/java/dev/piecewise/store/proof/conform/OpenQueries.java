@@ -65,6 +65,7 @@ final class OpenQueries {
     AttemptId latest = justTook.isEmpty() ? null : justTook.remove(replica);
     switch (recordedStep.message()) {
       case Shard.Read read -> took(read.attempt(), read.client(), replica);
+      case Shard.JointRead(var read, _) -> took(read.attempt(), read.client(), replica);
       case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
       case Shard.Scan scan -> took(scan.attempt(), scan.client(), replica);
       case Shard.Count count -> took(count.attempt(), count.client(), replica);

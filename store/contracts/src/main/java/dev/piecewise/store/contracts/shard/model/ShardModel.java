@@ -275,6 +275,7 @@ public final class ShardModel implements SharedModel<Object> {
         modelQueries.add(read, serves(modelShard, read.part().slots(), read.client()));
         modelQueries.lookFor(read.attempt(), this::certainVote);
       }
+      case Shard.JointRead joint -> take(joint.read(), modelShard, node);
       case Shard.Expire expire -> {
         modelShard.deadlines.add(expire.untilMillis());
         take(expire.lookup(), modelShard, node);
