@@ -882,3 +882,10 @@ and that is the promise which the patch's header names.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `RemoteLinkTest.aCongestedNodeDropsRemoteMessagesAndRecovers` | The machine that is stuck runs on the second loop. The test waits for the congestion to end, and then demands that a message arrives | A stuck loop no longer reads its own link, so the sender's limit acts there, which two other tests cover. The receiver's limit needs another loop to read. A local message now overtakes a backlog from peers, so it no longer shows that the backlog is gone |
+
+# Reads by versions
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
+| The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |

@@ -14,8 +14,13 @@ a shard that has forgotten an id cannot tell its resend from a new id. That hold
 | An index of the dated ids, as deleted keys have | One more write and one more deletion for each dated `TXN` | Rejected |
 | **One place for all, and the sweep passes over the ids while all are permanent** | See below | Chosen. No row moves, and no lookup changes |
 
-A leader's first sweep reads every id. If it finds only permanent ones, later sweeps end before the ids until a dated one is written. With both kinds in one shard, the sweep reads the permanent ones too. It never
-reads faster than before, 1,024 rows a second unless most of a page is garbage. So the garbage can grow to about as many rows as are permanent. That is argument, and was not measured on a large shard.
+At first, one dated id made every sweep read all the permanent ones. And a sweep read 1,024 rows a second unless most were garbage, which an hour of 40,000 ids a second outruns on fewer than about 230 shards.
+
+Now the leader counts the dated ids, from its last whole sweep and its writes since, and logs that with its progress. A sweep reads the ids only if there are at most four permanent ones for each dated one, beyond the first 1,024.
+A dated id lives through six or seven sweeps, so it pays for at most about 35 rows read, and for 7 where all ids are dated. The price is that up to a fifth of a mixed shard's ids may be expired ones that wait. To forget late is always safe.
+A sweep also paces itself to end within half a generation. These are counts, which `ParticipantTest` holds at 5,000 ids. They were not timed on a large shard.
+
+Rows ordered by deadline would cost one range deletion for many ids. That needs the migration that the table above rejects, and was not built.
 
 ## Counting them
 

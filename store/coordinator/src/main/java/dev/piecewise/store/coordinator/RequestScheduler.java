@@ -126,6 +126,8 @@ final class RequestScheduler {
     context.observe(runningRequest.open.request, Wait.SHARDS);
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
+    runningRequest.resultBytes = shardRound.resultBytes();
+    resultBytes += runningRequest.resultBytes;
     runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;

@@ -38,7 +38,7 @@ class CoordinatorTest {
   private static final CommandResult COMMITTED = new CommandResult.Committed(List.of());
   private static final Vote YES = new Vote.Yes(List.of(OpResult.DONE));
 
-  private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
+  private final Rig rig = Rig.locking(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
 
   @Test
   void aTransferIsAnsweredAfterOneRoundAndLeavesNoTimerBehind() {

@@ -45,7 +45,16 @@ final class Rig implements Context {
   private long clockStepMillis;
 
   Rig(ShardMap map) {
-    coordinator = new Coordinator(map, SETTINGS);
+    this(map, SETTINGS);
+  }
+
+  private Rig(ShardMap map, CoordinatorSettings settings) {
+    coordinator = new Coordinator(map, settings);
+  }
+
+  /** Its reads across shards lock at once. {@link SnapshotReadTest} has what comes before. */
+  static Rig locking(ShardMap map) {
+    return new Rig(map, SETTINGS.withReadPasses(0));
   }
 
   void ask(Command command) {

@@ -26,7 +26,7 @@ class SharedMemoryTest {
   private static final Bytes LARGE = Bytes.wrap(new byte[1 << 20]);
   private static final ShardMap MAP = ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5)));
 
-  private final List<Rig> rigs = Stream.generate(() -> new Rig(MAP)).limit(4).toList();
+  private final List<Rig> rigs = Stream.generate(() -> Rig.locking(MAP)).limit(4).toList();
 
   @BeforeEach
   void share() {
