@@ -126,6 +126,8 @@ final class RequestScheduler {
     context.observe(runningRequest.open.request, Wait.SHARDS);
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
+    runningRequest.resultBytes = shardRound.resultBytes();
+    resultBytes += runningRequest.resultBytes;
     runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;
@@ -228,9 +230,7 @@ final class RequestScheduler {
       context.mark("checked the quorums of a batch");
       runningRequest.quorumChecked = true;
       start(runningRequest, context);
-    } else if (runningRequest.spansRecovery
-        && shardRound instanceof CommitRound round
-        && round.onlyReadsAcrossShards()) {
+    } else if (runningRequest.spansRecovery && shardRound.onlyReadsAcrossShards()) {
       context.mark("read again after a shard's recovery");
       start(runningRequest, context);
     } else {
