@@ -45,9 +45,11 @@ final class ProbeInserter {
   private final String file;
   private final Set<Integer> lines;
   private final int first;
+private final byte[] probed;
   private final List<Probe> probes = new ArrayList<>();
 
-  private ProbeInserter(ClassModel model, Set<Integer> lines, int first) {
+  /** Takes the number of its first probe. */
+ProbeInserter(ClassModel model, Set<Integer> lines, int first) {
     type = model.thisClass().asInternalName();
     file =
         model
@@ -56,16 +58,16 @@ final class ProbeInserter {
             .orElse(type);
     this.lines = lines;
     this.first = first;
-  }
+probed = MethodEdit.apply(model, this::editOf);
+}
 
-  /** A class with probes, numbered in this order. */
-  record Probed(List<Probe> probes, Supplier<byte[]> bytes) {}
+List<Probe> probes() {
+return probes;
+}
 
-  static Probed insert(ClassModel model, Set<Integer> lines, int first) {
-    var inserter = new ProbeInserter(model, lines, first);
-    byte[] bytes = MethodEdit.apply(model, inserter::editOf);
-    return new Probed(inserter.probes, () -> bytes);
-  }
+byte[] classFile() {
+return probed;
+}
 
   /** Initializers run outside any search. What the compiler has added has no line of its own. */
   private MethodEdit editOf(MethodModel method) {

@@ -22,12 +22,12 @@ public final class Probes {
   /** Puts them into the classes that are loaded from now on. */
   public static Probes install(Edit edit) {
     var probes = new Probes();
-    var probed = new HashMap<String, ProbeInserter.Probed>();
+    var probed = new HashMap<String, ProbeInserter>();
     edit.classes()
         .forEach(
             (name, changed) -> {
               probed.put(
-                  name, ProbeInserter.insert(changed.model(), changed.lines(), probes.all.size()));
+                  name, new ProbeInserter(changed.model(), changed.lines(), probes.all.size()));
               probes.all.addAll(probed.get(name).probes());
             });
     if (!probed.isEmpty()) {
@@ -40,7 +40,7 @@ public final class Probes {
                 Class<?> old,
                 ProtectionDomain domain,
                 byte[] bytes) {
-              return probed.containsKey(name) ? probed.get(name).bytes().get() : null;
+              return probed.containsKey(name) ? probed.get(name).classFile() : null;
             }
           });
     }

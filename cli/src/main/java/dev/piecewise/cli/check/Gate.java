@@ -45,16 +45,24 @@ final class Gate {
         ServiceLoader.load(Suite.class).stream()
             .map(it -> PROJECT.matcher(it.type().getPackageName()).replaceFirst("$1"))
             .collect(Collectors.toSet());
-    probes = Probes.install(findEdit(recalls));
+    probes = probeEdit(recalls);
   }
 
   Probes probes() {
     return probes;
   }
 
-  /** The launcher and {@code plant} put edited classes in a folder before the last build's. */
-  private Edit findEdit(boolean recalls) {
-    try {
+  private Probes probeEdit(boolean recalls) {
+try {
+return Probes.install(findEdit(recalls));
+} catch (IOException | IllegalArgumentException failure) {
+say.accept("All checks get even shares, since the edit cannot be followed: " + failure);
+return Probes.install(Edit.NONE);
+}
+}
+
+/** The launcher and {@code plant} put edited classes in a folder before the last build's. */
+  private Edit findEdit(boolean recalls) throws IOException {
       ClassFiles now = ClassFiles.of(classPath, project);
       ClassFiles built = ClassFiles.of(classPath.subList(1, classPath.size()), project);
       boolean overlaid =
@@ -68,10 +76,7 @@ final class Gate {
           .filter(edit -> !edit.isEmpty())
           .min(Comparator.comparingInt(edit -> edit.classes().size()))
           .orElse(Edit.NONE);
-    } catch (IOException | IllegalArgumentException e) {
-      say.accept("All checks get even shares, since the edit cannot be found: " + e);
-      return Edit.NONE;
-    }
+    
   }
 
   void notePass() {
