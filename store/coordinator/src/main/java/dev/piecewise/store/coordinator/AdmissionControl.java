@@ -2,10 +2,10 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,44 +20,36 @@ import java.util.stream.Stream;
 
 /**
  * Decides which requests begin, which wait and which are refused. No shard has heard of a request
- * that is still here, so refusing it is cheap, and true.
+ * that is still here, so it holds no keys, and refusing it is cheap and true. See docs/overload.md.
  *
- * <p>It is one adaptive {@link ConcurrencyLimit} with one {@link AdmissionQueue} before it, once
- * for the cluster and once for each shard. A request counts against the cluster's limit until its
- * first vote, and against a shard's until that shard's vote. So the cluster's limit falls only when
- * all shards are behind, and what waits for a slow or dead shard is in nobody else's way.
- *
- * <p>Reads of one key have a limit of their own, and count against no other. They hold no keys, and
- * one that waits for a hot key says nothing about the load.
- *
- * <p>So have the {@link KeyspaceHandlers}, which may wait at a healthy shard for as long as an
- * attempt is in doubt there. Their limit is fixed, and they keep their permits, which bound the
- * keys they gather.
+ * <p>A request passes one {@link AdmissionWindow} for its kind, and holds that permit until its
+ * first vote, which no one slow shard can delay. A transaction also holds a permit of each of its
+ * shards, until that shard's vote. So what waits for a slow or dead shard is in nobody else's way.
  */
 final class AdmissionControl {
-  /** One resend in so many transactions makes it worth looking every id up first. */
-  private static final int TRANSACTIONS_PER_RESEND = 16;
+  /** However heavy requests are, so many may be under way. */
+  private static final int LEAST_IN_A_WINDOW = 8;
 
-  private static final int MOST_RESEND_CREDIT = 8 * TRANSACTIONS_PER_RESEND;
+  /** However many nodes share a shard's window. */
+  private static final int LEAST_FOR_A_SHARD = 2;
 
-  /**
-   * A request holds its permit until its first vote, but waits several times as long for its turn
-   * to reply.
-   */
-  private static final int UNANSWERED_PER_PERMIT = 16;
-
+  static final int L = CoordinatorSettings.Admission.K("L",10), F = CoordinatorSettings.Admission.K("F",37);
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
-  private final CoordinatorSettings coordinatorSettings;
+  private final CoordinatorSettings settings;
   private final CoordinatorSettings.Admission limits;
   private final DeadlineTracker deadlines;
   private final RoutingTable routingTable;
-  private final LatencyTarget target;
   private final ShedClients shed;
-  private final AdmissionQueue cluster;
-  private final AdmissionQueue reads;
-  private final AdmissionQueue sweeps;
-  private final Map<Integer, AdmissionQueue> byShard = new HashMap<>();
+  private final AdmissionWindow transactions;
+
+  /** Reads of one key hold nothing, and one that waits for a hot key says nothing of the load. */
+  private final AdmissionWindow reads;
+
+  /** The {@link KeyspaceHandlers} keep their permits, which bound the keys that they gather. */
+  private final AdmissionWindow sweeps;
+
+  private final Map<Integer, AdmissionWindow> byShard = new HashMap<>();
 
   /** The shards that have a queue, or had one at the last tick. */
   private final SortedSet<Integer> congested = new TreeSet<>();
@@ -65,45 +57,38 @@ final class AdmissionControl {
   /** Those of them that may have room. */
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
-  /** How many requests each client has in the queues, if any. */
-  private final Map<Ref<?>, Integer> waitingByClient = new HashMap<>();
-
+  private int permitsOfAShard;
   private int admittedWeight;
   private int waitingWeight;
 
   /** Of all open requests: those that wait, those that run, and those that stand aside. */
   private long openBytes;
 
-  /** Rises with each resend that is met, and falls with each transaction that is admitted. */
-  private int resendCredit;
+  /** A running median of how long first votes take. */
+  private int delayTicks;
 
   AdmissionControl(
-      RoutingTable routingTable,
-      DeadlineTracker deadlines,
-      CoordinatorSettings coordinatorSettings) {
+      RoutingTable routingTable, DeadlineTracker deadlines, CoordinatorSettings settings) {
     this.deadlines = deadlines;
     this.routingTable = routingTable;
-    this.coordinatorSettings = coordinatorSettings;
-    limits = coordinatorSettings.admission();
-    target = new LatencyTarget(limits.slackMillis());
-    shed = new ShedClients(limits.shedding().calmTicks());
-    cluster = newFirstQueue(coordinatorSettings);
-    reads = newFirstQueue(coordinatorSettings);
-    sweeps = newFirstQueue(coordinatorSettings);
+    this.settings = settings;
+    limits = settings.admission();
+    shed = new ShedClients(limits.shedding());
+    transactions = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window());
+    reads = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window());
+    sweeps = new AdmissionWindow(AdmissionWindow.NO_SHARD, Math.ceilDiv(limits.window(), 4));
+    followMap();
   }
 
-  private static AdmissionQueue newFirstQueue(CoordinatorSettings coordinatorSettings) {
-    int least = coordinatorSettings.admission().leastRequests();
-    return new AdmissionQueue(
-        AdmissionQueue.NO_SHARD, new ConcurrencyLimit(least, 2 * least), coordinatorSettings);
+  /** The nodes share each shard's window, so its sum does not grow with the cluster. */
+  void followMap() {
+    int share = limits.shardWindow() / routingTable.nodeCount();
+    permitsOfAShard = Math.min(limits.shardWindow(), Math.max(LEAST_FOR_A_SHARD, share));
+    byShard.values().forEach(window -> window.resize(permitsOfAShard));
   }
 
   boolean needsTicks() {
-    return !cluster.isEmpty()
-        || !reads.isEmpty()
-        || !sweeps.isEmpty()
-        || !shed.isEmpty()
-        || !congested.isEmpty();
+    return waitingWeight > 0 || shed.needTicks() || !congested.isEmpty();
   }
 
   boolean isAtRest() {
@@ -111,30 +96,28 @@ final class AdmissionControl {
         && waitingWeight == 0
         && openBytes == 0
         && deadlines.isEmpty()
-        && cluster.limit.isIdle()
-        && reads.limit.isIdle()
-        && sweeps.limit.isIdle()
-        && byShard.values().stream().allMatch(shard -> shard.limit.isIdle());
+        && Stream.concat(Stream.of(transactions, reads, sweeps), byShard.values().stream())
+            .allMatch(AdmissionWindow::isIdle);
   }
 
   long openBytes() {
     return openBytes;
   }
 
-  /** How long shards are taking to answer, in ticks. */
+  /** How long shards are taking to answer. */
   int delayTicks() {
-    return (int) (target.usualMillis() / coordinatorSettings.tick().toMillis());
+    return delayTicks;
   }
 
-  int mostUnansweredFor(Ref<?> client) {
+  ClientShare shareOf(Ref<?> client) {
     return shed.include(client)
-        ? UNANSWERED_PER_PERMIT * Math.ceilDiv(cluster.limit.value(), shed.size())
-        : Integer.MAX_VALUE;
+        ? new ClientShare(Math.ceilDiv(limits.shedding().unanswered(), shed.size()), true)
+        : new ClientShare(Math.ceilDiv(limits.waitingWeight() / 4, 1 + deadlines.clients()), false);
   }
 
   /** Returns the request if it may begin now. If not, it may yet come from {@link #next}. */
   OpenRequest offer(Store.Request request, Context context) {
-    var open = new OpenRequest(request, coordinatorSettings);
+    var open = new OpenRequest(request, settings);
     deadlines.opened(open, context);
     openBytes += open.memoryBytes;
     if (open.deadline.hasPassed(context)) {
@@ -145,7 +128,7 @@ final class AdmissionControl {
       refuse(open, "refused: no memory", context);
       return null;
     }
-    AdmissionQueue first = firstQueueOf(open);
+    AdmissionWindow first = firstWindowOf(open);
     if (first.isEmpty() && hasRoom(first)) {
       return offerToShards(open, context);
     }
@@ -156,7 +139,7 @@ final class AdmissionControl {
   /** A request that has waited and may begin now, or null. */
   OpenRequest next(Context context) {
     for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
-      AdmissionQueue shard = queueOf(toRecheck.getFirst());
+      AdmissionWindow shard = windowOf(toRecheck.getFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {
         // It waits for one shard only. A wide request might never find room at all of them at once.
         OpenRequest open = dequeue(shard);
@@ -166,42 +149,78 @@ final class AdmissionControl {
     // Reads are light and few at a time. Heavy writes that went first would take all the memory.
     OpenRequest open = nextFrom(reads, context);
     open = open != null ? open : nextFrom(sweeps, context);
-    return open != null ? open : nextFrom(cluster, context);
+    return open != null ? open : nextFrom(transactions, context);
   }
 
   /** Or those who are still there would wait behind work that is done for nobody. */
   void refuseWaiting(Ref<?> departed, Context context) {
-    if (waitingByClient.containsKey(departed)) {
-      Consumer<OpenRequest> refuse = refusing("refused: client has gone", context);
-      Stream.concat(Stream.of(cluster, reads, sweeps), congested.stream().map(this::queueOf))
-          .forEach(queue -> queue.removeAllOf(departed, refuse));
+    Consumer<OpenRequest> refuse = refusing("refused: client has gone", context);
+    for (AdmissionWindow window : windowsWithQueues()) {
+      if (window.waitingClients().contains(departed)) {
+        window.removeOldestIf(open -> open.request.client().equals(departed), refuse);
+      }
     }
   }
 
   /** A transaction turned out to have been sent before. */
-  void metResend() {
-    if (limits.adapts()) {
-      resendCredit = Math.min(MOST_RESEND_CREDIT, resendCredit + TRANSACTIONS_PER_RESEND);
-    }
+  void metCopy(OpenRequest open) {
+    shed.noteCopy(open.request.client());
   }
 
-  /** Whether so many transactions are resends that the next one may well be. */
-  boolean clientsResend() {
-    return resendCredit > 0;
-  }
-
-  /** A replica has said who leads. That ends a probe, and may have made its shard reachable. */
-  void heardOf(int shard, Context context) {
-    target.heardOf(shard, context);
+  /** A replica has said who leads, which may have made its shard reachable. */
+  void heardOf(int shard) {
     if (congested.contains(shard)) {
       toRecheck.add(shard);
     }
   }
 
+  /** Notes that a shard has done its part, so many ticks after it was asked. */
+  void voted(OpenRequest open, int shard, int ticks) {
+    if (open.permits == null || open.isSweep()) {
+      return;
+    }
+    if (!open.hasHadAVote) {
+      open.hasHadAVote = true;
+      int timeoutTicks = settings.patienceTicks() / 4;
+      delayTicks += Integer.signum(Math.min(ticks, timeoutTicks) - delayTicks);
+      AdmissionWindow first = firstWindowOf(open);
+      first.note(ticks <= F);
+      releaseIfHeld(first, open);
+    }
+    for (int index = 0; index < open.permits.size(); index++) {
+      if (open.permits.get(index).shard == shard) {
+        AdmissionWindow window = open.permits.remove(index);
+        window.note(ticks <= L + 2 * delayTicks);
+        release(window, open);
+        return;
+      }
+    }
+  }
+
+  /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
+  void overdue(OpenRequest open) {
+    if (open.permits != null) {
+      for (AdmissionWindow window : open.permits) {
+        if (window.isForAShard()) {
+          window.note(false);
+          release(window, open);
+        }
+      }
+      open.permits.removeIf(AdmissionWindow::isForAShard);
+    }
+  }
+
+  /** A read that waits for its key must not keep out the reads of other keys. */
+  void releaseIfRead(OpenRequest open) {
+    releaseIfHeld(reads, open);
+  }
+
   /** Frees the permits of a request that costs the shards nothing more for now. May be repeated. */
   void release(OpenRequest open) {
     if (open.permits != null) {
-      open.permits.forEach(this::release);
+      for (AdmissionWindow window : open.permits) {
+        release(window, open);
+      }
       open.permits = null;
       admittedWeight -= open.weight;
     }
@@ -214,79 +233,47 @@ final class AdmissionControl {
     deadlines.ended(open);
   }
 
-  /** A read that waits for its key must not keep out the reads of other keys. */
-  void releaseIfRead(OpenRequest open) {
-    if (open.permits != null && open.permits.remove(reads)) {
-      release(reads);
-    }
-  }
-
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
-  boolean isPastDeadline(OpenRequest open, int ticks) {
+  boolean holdsUpAShedClient(OpenRequest open, int ticks) {
     // It may take a check of the stamp, a lookup and a vote. With less time none could ever end.
-    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks()
+    return ticks >= limits.shedding().answerTicks() + 3 * delayTicks
         && shed.include(open.request.client());
-  }
-
-  /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
-  void overdue(OpenRequest open) {
-    if (open.permits != null) {
-      for (AdmissionQueue shard : open.permits) {
-        if (shard.isForAShard()) {
-          shard.limit.answered(LatencyTarget.LONGEST_MILLIS, 0);
-          release(shard);
-        }
-      }
-      open.permits.removeIf(AdmissionQueue::isForAShard);
-    }
-  }
-
-  /** The time, for {@link #voted}. Fixed limits need no clock. */
-  long nowMillis(Context context) {
-    return limits.adapts() ? context.clockMillis() : 0;
-  }
-
-  /** Notes that the owner of a slot has done its part. A jump of the clock spoils a few samples. */
-  void voted(OpenRequest open, int slot, long askedAtMillis, boolean logged, Context context) {
-    if (open.permits == null || !limits.adapts()) {
-      return;
-    }
-    long nowMillis = context.clockMillis();
-    int millis = Math.clamp(nowMillis - askedAtMillis, 0, LatencyTarget.LONGEST_MILLIS);
-    LeaderLocator leaderLocator = routingTable.of(slot);
-    routingTable.responsive.heard(leaderLocator.leaderNode());
-    if (open.permits.remove(reads)) {
-      reads.limit.answered(millis, target.clusterMillis());
-      release(reads);
-    } else if (open.permits.remove(cluster)) {
-      target.heard(millis, logged, cluster.limit.isNearLeast(), nowMillis);
-      target.probeIfLate(millis, leaderLocator, nowMillis, context);
-      cluster.limit.answered(millis, target.clusterMillis());
-      release(cluster);
-    }
-    AdmissionQueue shard = queueOf(leaderLocator.shard());
-    if (open.permits.remove(shard)) {
-      shard.limit.answered(millis, target.shardMillis());
-      release(shard);
-    }
   }
 
   void tick(Context context) {
     shed.tick();
-    tick(cluster, "refused: overload", context);
-    tick(reads, "refused: overload", context);
-    tick(sweeps, "refused: overload", context);
-    congested.removeIf(shard -> queueOf(shard).isEmpty());
-    for (int shard : congested) {
-      tick(queueOf(shard), "refused: slow shard", context);
-      if (isAway(queueOf(shard))) {
-        queueOf(shard).removeFirstIf(OpenRequest::isBatch, refusing(BATCH_REFUSED, context));
+    congested.removeIf(shard -> windowOf(shard).isEmpty());
+    for (AdmissionWindow window : windowsWithQueues()) {
+      window.tick();
+      if (window.backlogTicks() >= limits.shedding().backlogTicks()) {
+        window.waitingClients().forEach(shed::noteBacklog);
+      }
+      window.removeOldestIf(
+          open -> hasWaitedTooLong(open, window, context),
+          refusing(window.isForAShard() ? "refused: slow shard" : "refused: overload", context));
+      if (isAway(window)) {
+        window.removeOldestIf(OpenRequest::isBatch, refusing(BATCH_REFUSED, context));
       }
     }
     toRecheck.addAll(congested);
   }
 
-  private OpenRequest nextFrom(AdmissionQueue first, Context context) {
+  /** One that began with no time left would only take the place of one that has some. */
+  private boolean hasWaitedTooLong(OpenRequest open, AdmissionWindow window, Context context) {
+    int ticks = window.ticksWaitedBy(open);
+    return (ticks >= limits.shedding().waitTicks() && shed.include(open.request.client()))
+        || Math.min(ticks, window.ticksSinceServed()) >= settings.patienceTicks()
+        || open.deadline.hasPassedBy(-settings.millisOf(settings.resendTicks()), context);
+  }
+
+  private List<AdmissionWindow> windowsWithQueues() {
+    return Stream.concat(
+            Stream.of(transactions, reads, sweeps), congested.stream().map(this::windowOf))
+        .filter(window -> !window.isEmpty())
+        .toList();
+  }
+
+  private OpenRequest nextFrom(AdmissionWindow first, Context context) {
     while (!first.isEmpty() && hasRoom(first)) {
       OpenRequest open = offerToShards(dequeue(first), context);
       if (open != null) {
@@ -296,104 +283,104 @@ final class AdmissionControl {
     return null;
   }
 
-  private AdmissionQueue firstQueueOf(OpenRequest open) {
-    if (!limits.adapts()) {
-      return cluster;
-    }
-    return open.isReadOfOneKey() ? reads : open.isSweep() ? sweeps : cluster;
+  private AdmissionWindow firstWindowOf(OpenRequest open) {
+    return open.isReadOfOneKey() ? reads : open.isSweep() ? sweeps : transactions;
   }
 
   /** A shard that is down has room, since its requests are about to be refused. */
-  private boolean hasRoom(AdmissionQueue queue) {
-    boolean belowLimits = admittedWeight < limits.admittedWeight() && queue.limit.hasRoom();
-    if (!queue.isForAShard()) {
+  private boolean hasRoom(AdmissionWindow window) {
+    boolean belowLimits = admittedWeight < limits.admittedWeight() && window.hasRoom();
+    if (!window.isForAShard()) {
       return belowLimits;
     }
-    LeaderLocator leaderLocator = routingTable.ofShard(queue.shard);
+    LeaderLocator leaderLocator = routingTable.ofShard(window.shard);
     return leaderLocator == null
         || leaderLocator.isDown()
         || routingTable.isCutOff()
         || (leaderLocator.isOpen() && belowLimits);
   }
 
-  private boolean isAway(AdmissionQueue shard) {
-    LeaderLocator leaderLocator = routingTable.ofShard(shard.shard);
+  private boolean isAway(AdmissionWindow window) {
+    LeaderLocator leaderLocator = routingTable.ofShard(window.shard);
     return leaderLocator != null && leaderLocator.isAway();
   }
 
   private OpenRequest offerToShards(OpenRequest open, Context context) {
-    List<AdmissionQueue> shards = shardsOf(open);
+    List<AdmissionWindow> shards = shardsOf(open);
     if (open.isBatch() && shards.stream().anyMatch(this::isAway)) {
       refuse(open, BATCH_REFUSED, context);
       return null;
     }
-    for (AdmissionQueue queue : shards) {
-      if (!queue.isEmpty() || !hasRoom(queue)) {
-        congested.add(queue.shard);
-        enqueue(open, queue, context);
+    for (AdmissionWindow window : shards) {
+      if (!window.isEmpty() || !hasRoom(window)) {
+        congested.add(window.shard);
+        enqueue(open, window, context);
         return null;
       }
     }
     return admit(open, shards);
   }
 
-  private OpenRequest admit(OpenRequest open, List<AdmissionQueue> shards) {
+  private OpenRequest admit(OpenRequest open, List<AdmissionWindow> shards) {
     open.permits = shards;
-    open.permits.add(firstQueueOf(open));
-    for (AdmissionQueue queue : open.permits) {
-      queue.limit.acquire();
+    open.permits.add(firstWindowOf(open));
+    for (AdmissionWindow window : open.permits) {
+      window.acquire(permitsFor(open, window));
     }
     admittedWeight += open.weight;
-    if (resendCredit > 0 && open.request.command() instanceof Command.RunOnce) {
-      resendCredit--;
-    }
     return open;
   }
 
-  private void release(AdmissionQueue queue) {
-    queue.limit.release();
-    if (queue.isForAShard() && !queue.isEmpty()) {
-      toRecheck.add(queue.shard);
+  private int permitsFor(OpenRequest open, AdmissionWindow window) {
+    return window.isForAShard()
+        ? 1
+        : Math.min(open.weight, Math.ceilDiv(limits.window(), LEAST_IN_A_WINDOW));
+  }
+
+  private void releaseIfHeld(AdmissionWindow window, OpenRequest open) {
+    if (open.permits != null && open.permits.remove(window)) {
+      release(window, open);
+    }
+  }
+
+  private void release(AdmissionWindow window, OpenRequest open) {
+    window.release(permitsFor(open, window));
+    if (window.isForAShard() && !window.isEmpty()) {
+      toRecheck.add(window.shard);
     }
   }
 
   /** Neither heavy requests nor the queues of slow shards may fill the memory that all share. */
-  private void enqueue(OpenRequest open, AdmissionQueue queue, Context context) {
+  private void enqueue(OpenRequest open, AdmissionWindow window, Context context) {
     int most = limits.waitingWeight();
-    if (waitingWeight >= (!queue.isForAShard() && open.weight == 1 ? most : most * 3 / 4)) {
+    if (waitingWeight >= (!window.isForAShard() && open.weight == 1 ? most : most * 3 / 4)) {
       if (!open.request.patient()) {
-        shed.add(open.request.client());
+        shed.noteOverflow(open.request.client());
       }
       refuse(open, "refused: too much work", context);
       return;
     }
-    context.mark(queue.isForAShard() ? "waited for a slow shard" : "waited for admission");
+    context.mark(window.isForAShard() ? "waited for a slow shard" : "waited for admission");
     waitingWeight += open.weight;
-    waitingByClient.merge(open.request.client(), 1, Integer::sum);
-    queue.add(open);
+    window.add(open);
   }
 
-  private OpenRequest dequeue(AdmissionQueue queue) {
-    OpenRequest open = queue.next();
-    stopWaiting(open);
+  private OpenRequest dequeue(AdmissionWindow window) {
+    OpenRequest open = window.next();
+    waitingWeight -= open.weight;
     return open;
   }
 
-  private void stopWaiting(OpenRequest open) {
-    waitingWeight -= open.weight;
-    waitingByClient.compute(open.request.client(), (_, count) -> count == 1 ? null : count - 1);
-  }
-
-  private List<AdmissionQueue> shardsOf(OpenRequest open) {
-    var shards = new ArrayList<AdmissionQueue>(4);
-    if (!limits.adapts() || open.isReadOfOneKey()) {
+  private List<AdmissionWindow> shardsOf(OpenRequest open) {
+    var shards = new ArrayList<AdmissionWindow>(4);
+    if (open.isReadOfOneKey()) {
       return shards;
     }
     if (open.request.command() instanceof Command.RunOnce once) {
-      shards.add(queueOf(routingTable.of(Slots.of(once.id())).shard()));
+      shards.add(windowOf(routingTable.of(Slots.of(once.id())).shard()));
     }
     for (Op op : open.ops()) {
-      AdmissionQueue shard = queueOf(routingTable.of(Slots.of(op.key())).shard());
+      AdmissionWindow shard = windowOf(routingTable.of(Slots.of(op.key())).shard());
       if (!shards.contains(shard)) {
         shards.add(shard);
       }
@@ -401,26 +388,19 @@ final class AdmissionControl {
     return shards;
   }
 
-  private AdmissionQueue queueOf(int shard) {
-    AdmissionQueue queue = byShard.get(shard);
-    if (queue == null) {
-      queue =
-          new AdmissionQueue(
-              shard, new ConcurrencyLimit(1, limits.firstForAShard()), coordinatorSettings);
-      byShard.put(shard, queue);
+  private AdmissionWindow windowOf(int shard) {
+    AdmissionWindow window = byShard.get(shard);
+    if (window == null) {
+      window = new AdmissionWindow(shard, permitsOfAShard);
+      byShard.put(shard, window);
     }
-    return queue;
+    return window;
   }
 
-  private void tick(AdmissionQueue queue, String why, Context context) {
-    queue.tick(
-        waitingWeight, waitingByClient, clientsResend(), shed, refusing(why, context), context);
-  }
-
-  /** For the requests that a queue hands over. */
+  /** For the requests that a window hands over. */
   private Consumer<OpenRequest> refusing(String why, Context context) {
     return open -> {
-      stopWaiting(open);
+      waitingWeight -= open.weight;
       refuse(open, why, context);
     };
   }

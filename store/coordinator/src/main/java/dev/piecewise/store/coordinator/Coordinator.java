@@ -62,12 +62,8 @@ public final class Coordinator implements Machine<Object> {
     return requestScheduler.size();
   }
 
-  /**
-   * How many unanswered requests a client can usefully have, which is limited only while its load
-   * is being shed. It is advice, by which a caller can refuse the others more cheaply.
-   */
-  public int mostUnansweredFor(Ref<Store.Reply> client) {
-    return admission.mostUnansweredFor(client);
+  public ClientShare shareOf(Ref<Store.Reply> client) {
+    return admission.shareOf(client);
   }
 
   /** What it has been told of where the shards are. */
@@ -128,7 +124,7 @@ public final class Coordinator implements Machine<Object> {
           context.mark("found a leader");
           requestScheduler.resendTo(hint.shard(), context);
         }
-        admission.heardOf(hint.shard(), context);
+        admission.heardOf(hint.shard());
       }
     }
   }
@@ -150,6 +146,7 @@ public final class Coordinator implements Machine<Object> {
     if (!map.equals(former)) {
       context.mark("map is stale");
       routingTable.adopt(map);
+      admission.followMap();
       requestScheduler.reroute(former, context);
     }
   }

@@ -32,55 +32,43 @@ public record CoordinatorSettings(
    *
    * @param admittedWeight the most that may be under way, and the most that may wait for a shard's
    *     leader
-   * @param leastRequests the limit for the whole cluster never falls below this
-   * @param firstForAShard a shard's limit at first; 0 if shards have none, and no limit moves
-   * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}
+   * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}.
+   *     Sockets stop reading at a quarter of it
+   * @param window how many small transactions may await their first vote, and how many reads
+   * @param shardWindow how many may await the vote of one shard, from all nodes together
    * @param resultBytes the most that unfinished rounds may have read between them
-   * @param slackMillis how much later than twice their best votes may come. A hot key's wait is
-   *     several votes long, and holds up every later reply on its connection, so this has to be
-   *     small
    */
   public record Admission(
       int admittedWeight,
-      int leastRequests,
-      int firstForAShard,
       int waitingWeight,
+      int window,
+      int shardWindow,
       long resultBytes,
-      int slackMillis,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 16, 4, 65_536, 64 << 20, 6, new Shedding(30, 15, 2, 4, 20, 32));
+        new Admission(8_192, 65_536, K("W",128), K("S",384), 64 << 20, new Shedding(K("C",4), K("B",5), K("U",768), K("Q",2), K("A",4), K("CALM",100)));
+    static int K(String n,int d){String v=System.getenv("X_"+n);return v==null?d:Integer.parseInt(v);}
 
-    /** A fixed limit, and no queue. */
-    public static Admission fixed(int weight) {
-      return new Admission(weight, weight, 0, 0, PRODUCTION.resultBytes, 0, Shedding.NEVER);
-    }
-
-    boolean adapts() {
-      return firstForAShard > 0;
+    /** So many may be under way, and as many may wait. Nobody is shed. */
+    public static Admission of(int weight) {
+      return new Admission(weight, weight, weight, PRODUCTION.shardWindow, PRODUCTION.resultBytes, Shedding.NEVER);
     }
   }
 
   /**
-   * When an {@link AdmissionQueue} sheds load.
+   * When a client joins the {@link ShedClients}, and what follows.
    *
-   * @param longTicks a wait from which on the queue must not grow
-   * @param longTicksWithResends the same while clients are resending, which makes any wait costly
-   * @param waitTicks how long a request may wait for admission while its client is shed
-   * @param answerTicks after how long a read or a transaction with an id is then answered, though
-   *     it has not ended. Three times the shards' usual delay is added
-   * @param calmTicks for how long nothing must be refused before a client is no longer shed
-   * @param few a client with at most so many requests waiting is not shed, unless more clients than
-   *     that wait
+   * @param copies how many of its transactions must have turned out to be copies
+   * @param backlogTicks for how long a queue in which it waits must have failed to drain
+   * @param unanswered how many requests the sockets of all shed clients keep between them
+   * @param waitTicks how long one of those may wait for admission
+   * @param answerTicks after how long a read or a transaction with an id is answered, though it has
+   *     not ended. Three times the shards' usual delay is added
+   * @param calmTicks how long after its last copy all that is forgotten
    */
   public record Shedding(
-      int longTicks,
-      int longTicksWithResends,
-      int waitTicks,
-      int answerTicks,
-      int calmTicks,
-      int few) {
-    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 0, 0);
+      int copies, int backlogTicks, int unanswered, int waitTicks, int answerTicks, int calmTicks) {
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 1, 0);
   }
 
   /**

@@ -69,6 +69,11 @@ final class DeadlineTracker {
     }
   }
 
+  /** How many clients have open requests. */
+  int clients() {
+    return byClient.size();
+  }
+
   boolean isEmpty() {
     return byClient.isEmpty();
   }

@@ -30,8 +30,10 @@ final class OpenRequest {
   /** For the {@link DeadlineTracker}, which keeps it until all earlier ones have ended too. */
   boolean ended;
 
-  /** The queues whose limits it counts against. Null before it is admitted, and once released. */
-  List<AdmissionQueue> permits;
+  /** The windows in which it has permits. Null before it is admitted, and once released. */
+  List<AdmissionWindow> permits;
+
+  boolean hasHadAVote;
 
   OpenRequest(Store.Request request, CoordinatorSettings coordinatorSettings) {
     this.request = request;

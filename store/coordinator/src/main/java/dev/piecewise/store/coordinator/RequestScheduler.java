@@ -68,10 +68,6 @@ final class RequestScheduler {
 
   void admit(OpenRequest open, Context context) {
     CommandHandler commandHandler = CommandHandler.of(open.request.command(), coordinatorSettings);
-    if (admission.clientsResend()) {
-      context.mark("admitted while clients resend");
-      commandHandler.expectTwin();
-    }
     start(new RunningRequest(open, commandHandler, attemptIdGenerator.age(context)), context);
   }
 
@@ -126,7 +122,6 @@ final class RequestScheduler {
     context.observe(runningRequest.open.request, Wait.SHARDS);
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
-    runningRequest.askedAtMillis = admission.nowMillis(context);
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;
     runningRequest.spansRecovery = false;
@@ -179,18 +174,16 @@ final class RequestScheduler {
    * After a refusal, or a look for a twin that finds none, the shard's real work is still to come.
    */
   private void tellAdmission(RunningRequest runningRequest, Shard.Voted voted, Context context) {
+    LeaderLocator voter = routingTable.of(voted.slot());
+    routingTable.responsive.heard(voter.leaderNode());
     if (voted.vote() instanceof Vote.Known
         && runningRequest.open.request.command() instanceof Command.RunOnce) {
-      admission.metResend();
+      context.mark("met a copy");
+      admission.metCopy(runningRequest.open);
     }
     if (voted.vote() instanceof Vote.Known
         || (!(voted.vote() instanceof Vote.Refused) && !runningRequest.commandHandler.isWary())) {
-      admission.voted(
-          runningRequest.open,
-          voted.slot(),
-          runningRequest.askedAtMillis,
-          runningRequest.shardRound instanceof CommitRound,
-          context);
+      admission.voted(runningRequest.open, voter.shard(), runningRequest.roundTicks);
     }
   }
 
@@ -282,11 +275,11 @@ final class RequestScheduler {
   private void tick(RunningRequest runningRequest, Context context) {
     runningRequest.ticks++;
     runningRequest.roundTicks++;
-    if (runningRequest.roundTicks >= SLOW_READ_TICKS) {
+    if (runningRequest.roundTicks >= SLOW_READ_TICKS + 2 * admission.delayTicks()) {
       admission.releaseIfRead(runningRequest.open);
     }
     if (!runningRequest.answered
-        && admission.isPastDeadline(runningRequest.open, runningRequest.ticks)) {
+        && admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
       answerEarly(runningRequest, context);
     }
 
@@ -371,7 +364,6 @@ final class RequestScheduler {
       for (ShardRound.Call call : callsToRepeat(runningRequest, context)) {
         LeaderLocator leaderLocator = routingTable.of(call.slot());
         if (leaderLocator.shard() == shard) {
-          runningRequest.askedAtMillis = admission.nowMillis(context);
           send(call, context);
         }
       }

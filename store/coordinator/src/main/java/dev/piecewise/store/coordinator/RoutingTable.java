@@ -21,6 +21,9 @@ final class RoutingTable {
 
   private ShardMap map;
 
+  /** In the order of the map's ranges. */
+  private LeaderLocator[] byRange;
+
   /** For how long leaders have been sought without a word from anyone else. */
   private int deafTicks;
 
@@ -43,12 +46,18 @@ final class RoutingTable {
       leaderLocator.moveTo(owner);
       byShard.put(owner.shard(), leaderLocator);
     }
+    byRange = map.ranges().stream().map(range -> byShard.get(range.owner().shard())).toArray(LeaderLocator[]::new);
     troubled.retainAll(byShard.keySet());
     byShard.values().forEach(this::watch);
   }
 
   LeaderLocator of(int slot) {
-    return byShard.get(map.ownerOf(slot).shard());
+    return byRange[map.indexOf(slot)];
+  }
+
+  /** How many nodes hold shards. */
+  int nodeCount() {
+    return (int) map.ranges().stream().flatMap(range -> range.owner().nodes().stream()).distinct().count();
   }
 
   /** Null if the map has no such shard. */

@@ -27,7 +27,6 @@ final class RunningRequest {
   /** Whether a shard may have gone on from disks alone since the round began. */
   boolean spansRecovery;
 
-  long askedAtMillis;
   int conflicts;
 
   /** Whether its client has had an answer. It may go on all the same, to free its keys soon. */

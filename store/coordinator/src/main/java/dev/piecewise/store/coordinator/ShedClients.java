@@ -5,38 +5,79 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The clients whose load is being shed. That holds in every {@link AdmissionQueue} at once: replies
- * keep their order, so a request that waited in one would hold up the refusals from another.
+ * The clients whose excess load is refused instead of queued. A wait costs nothing until its client
+ * gives up and sends a copy. So it is the copies that show whose patience a backlog has outlasted,
+ * whatever that client's timeout is. A bulk load sends none.
  */
 final class ShedClients {
-  private final int calmTicks;
-  private final Map<Ref<?>, Integer> ticksLeft = new HashMap<>();
-
-  ShedClients(int calmTicks) {
-    this.calmTicks = calmTicks;
+  /** A client that has lately sent a copy. */
+  private static final class Resender {
+    int copies;
+    int ticksLeft;
+    boolean isShed;
   }
 
-  boolean isEmpty() {
-    return ticksLeft.isEmpty();
+  private final CoordinatorSettings.Shedding settings;
+  private final Map<Ref<?>, Resender> resenders = new HashMap<>();
+  private int size;
+
+  ShedClients(CoordinatorSettings.Shedding settings) {
+    this.settings = settings;
+  }
+
+  boolean needTicks() {
+    return !resenders.isEmpty();
   }
 
   int size() {
-    return ticksLeft.size();
+    return size;
   }
 
   boolean include(Ref<?> client) {
-    return ticksLeft.containsKey(client);
+    Resender resender = size == 0 ? null : resenders.get(client);
+    return resender != null && resender.isShed;
   }
 
-  /** A client stays until so many ticks have passed without another call. */
-  void add(Ref<?> client) {
-    if (calmTicks > 0) {
-      ticksLeft.put(client, calmTicks);
+  void noteCopy(Ref<?> client) {
+    if (settings.calmTicks() > 0) {
+      Resender resender = renew(client);
+      resender.copies = Math.min(resender.copies + 1, settings.copies());
+    }
+  }
+
+  /** The client waits in a queue that does not drain. */
+  void noteBacklog(Ref<?> client) {
+    Resender resender = resenders.get(client);
+    if (resender != null && resender.copies == settings.copies()) {
+      shed(resender);
+    }
+  }
+
+  /** The client found no room to wait at all. */
+  void noteOverflow(Ref<?> client) {
+    if (settings.calmTicks() > 0) {
+      shed(renew(client));
     }
   }
 
   void tick() {
-    ticksLeft.replaceAll((_, ticks) -> ticks - 1);
-    ticksLeft.values().removeIf(ticks -> ticks == 0);
+    for (var each = resenders.values().iterator(); each.hasNext(); ) {
+      Resender resender = each.next();
+      if (--resender.ticksLeft == 0) {
+        size -= resender.isShed ? 1 : 0;
+        each.remove();
+      }
+    }
+  }
+
+  private Resender renew(Ref<?> client) {
+    Resender resender = resenders.computeIfAbsent(client, _ -> new Resender());
+    resender.ticksLeft = settings.calmTicks();
+    return resender;
+  }
+
+  private void shed(Resender resender) {
+    size += resender.isShed ? 0 : 1;
+    resender.isShed = true;
   }
 }

@@ -201,7 +201,6 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 600, 200)));
   }
 
-  /** The clock's readings make answers late, and prompt again. */
   private static List<Check> admission() {
     return List.of(
         CoordinatorScenario.small(CoordinatorWorkload.threeIncrements())
@@ -223,7 +222,7 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
-            .reachesMark("admitted while clients resend")
+            .reachesMark("met a copy")
             .search(Search.deep(LOOSE, 1000, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.burstBesideOthers())
             .with(CoordinatorPieces.SHEDDING)

@@ -25,27 +25,24 @@ public final class CoordinatorPieces {
   /** Withdraws at the first tick, and is in doubt at the second. */
   public static final CoordinatorSettings HASTY =
       new CoordinatorSettings(
-          TICK, CoordinatorSettings.Admission.fixed(2), 0, 1, 1, 1, 1, 1, 9, RETENTION);
+          TICK, CoordinatorSettings.Admission.of(2), 0, 1, 1, 1, 1, 1, 9, RETENTION);
 
   /** The same, but it retries one conflict. */
   static final CoordinatorSettings RETRYING =
       new CoordinatorSettings(
-          TICK, CoordinatorSettings.Admission.fixed(2), 1, 1, 1, 1, 1, 1, 9, RETENTION);
+          TICK, CoordinatorSettings.Admission.of(2), 1, 1, 1, 1, 1, 1, 9, RETENTION);
 
   /** Probes and resends before it withdraws, and retries conflicts both at once and later. */
   public static final CoordinatorSettings PATIENT =
       new CoordinatorSettings(
-          TICK, CoordinatorSettings.Admission.fixed(4), 2, 1, 1, 3, 5, 2, 9, RETENTION);
+          TICK, CoordinatorSettings.Admission.of(4), 2, 1, 1, 3, 5, 2, 9, RETENTION);
 
-  /**
-   * Patient, with a limit that falls to one request at the first late answer, and soon refuses. Its
-   * tick is short, so that a late answer makes it wait for many.
-   */
+  /** Patient, with windows of one request, and soon refuses. */
   static final CoordinatorSettings CROWDED =
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              2, 1, 1, 4, 1 << 20, 0, new CoordinatorSettings.Shedding(1, 1, 1, 1, 2, 0)),
+              2, 4, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
           2,
           1,
           1,
@@ -60,7 +57,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              1, 1, 1, 2, 1 << 20, 0, new CoordinatorSettings.Shedding(1, 1, 1, 1, 4, 0)),
+              1, 2, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 4)),
           2,
           1,
           1,
@@ -75,7 +72,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK,
           new CoordinatorSettings.Admission(
-              1, 1, 0, 1, 1 << 20, 0, CoordinatorSettings.Shedding.NEVER),
+              1, 1, 1, 1, 1 << 20, CoordinatorSettings.Shedding.NEVER),
           0,
           1,
           1,
@@ -90,7 +87,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK,
           new CoordinatorSettings.Admission(
-              1, 1, 0, 1, 1 << 20, 0, new CoordinatorSettings.Shedding(1, 1, 1, 1, 2, 0)),
+              1, 1, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
           0,
           1,
           1,
@@ -103,7 +100,7 @@ public final class CoordinatorPieces {
   /** Has room for all that a check asks, and retries every conflict at once. */
   public static final CoordinatorSettings EAGER =
       new CoordinatorSettings(
-          TICK, CoordinatorSettings.Admission.fixed(64), 1_000, 1, 1, 3, 5, 2, 2, RETENTION);
+          TICK, CoordinatorSettings.Admission.of(64), 1_000, 1, 1, 3, 5, 2, 2, RETENTION);
 
   private CoordinatorPieces() {}
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.server.command.Call;
@@ -28,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
+
+  /** A refused request soon comes back, so this bounds how often a backlog goes round. */
+  private static final long REST_AFTER_REFUSING_NANOS = 1_000_000L * Integer.parseInt(System.getenv().getOrDefault("X_R","30"));
 
   /** After so much of what was kept, the other clients of this thread get a turn. */
   private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
@@ -81,9 +85,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** The weight of the replies that wait in the connection, as an event in the pipeline. */
   record HeldReplies(long bytes) {}
 
-  private static final ThreadLocal<RefusalBudget> BUDGET =
-      ThreadLocal.withInitial(RefusalBudget::new);
-
   private final Channel channel;
   private final ClientSession clientSession;
   private final Shared shared;
@@ -93,7 +94,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestBacklog requestBacklog = new RequestBacklog();
   private final UnparsedInput unparsedInput = new UnparsedInput();
 
-  private final UnansweredLimit limit;
+  private final Supplier<ClientShare> share;
 
   private boolean inputEnded;
   private boolean saidGoodbye;
@@ -101,6 +102,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+  private boolean hasRefused;
   private long heldReplyBytes;
   private long unsentBytes;
   private long reportedBytes;
@@ -117,9 +119,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       Channel channel,
       ClientSession clientSession,
       Shared shared,
-      IntSupplier mostUnanswered,
+      Supplier<ClientShare> share,
       Consumer<SocketProtocol.Input> connection) {
-    this.limit = new UnansweredLimit(mostUnanswered);
+    this.share = share;
     this.channel = channel;
     this.clientSession = clientSession;
     this.shared = shared;
@@ -217,15 +219,14 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void parse(ByteBuf in, long since) {
     // A client that does not read is held back by its connection, and not given more to read.
-    int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
-    int refusals = 0;
+    requestBacklog.limitTo(channel.isWritable() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
     for (RespRequest respRequest; !saidGoodbye && (respRequest = reader.next(in)) != null; ) {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
-          if (requestBacklog.shed(parsedRequest, most)) {
-            refusals++;
+          if (requestBacklog.shed(parsedRequest)) {
+            hasRefused = true;
             clientSession.requests().shed(words, (Call) parsedRequest);
           } else {
             add(words, parsedRequest, RequestReader.weight(words));
@@ -239,10 +240,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)),
                 PROBLEM_BYTES);
       }
-    }
-    if (refusals > 0) {
-      limit.exceeded();
-      restFor(BUDGET.get().spend(refusals));
     }
   }
 
@@ -258,7 +255,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** A node that is behind gets no more work. It does not say when it has caught up, so we ask. */
   private void restWhileCongested() {
     resting = false;
-    if (channel.isActive() && shared.congested().getAsBoolean()) {
+    if (hasRefused) {
+      hasRefused = false;
+      restFor(REST_AFTER_REFUSING_NANOS);
+    } else if (channel.isActive() && shared.congested().getAsBoolean()) {
       restFor(CONGESTION_POLL_NANOS);
     }
     proceed();
@@ -407,7 +407,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void answer(RespReply respReply, ByteBuf out) {
-    limit.replied();
     clientSession.requests().answered(respReply);
     List<RespReply> refusals = requestBacklog.answered(respReply);
     writer.write(respReply, out);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
@@ -64,14 +65,20 @@ final class RequestBacklog {
    */
   private boolean insideMulti;
 
+  private ClientShare share = ClientShare.UNLIMITED;
+
+  void limitTo(ClientShare latest) {
+    share = latest;
+  }
+
   /**
    * Refuses a TXN or a read if too many requests are unanswered, and returns whether it did.
    * Clients that resend can offer many times what a cluster commits. If all of that were kept until
    * earlier replies had left, the collector's pauses alone would keep the overload going. A refusal
    * is only a reference.
    */
-  boolean shed(ParsedRequest request, int mostUnanswered) {
-    if (size() < mostUnanswered
+  boolean shed(ParsedRequest request) {
+    if (!share.isShed() || size() < share.unanswered()
         || insideMulti
         || !(request instanceof Call call && call.mayOverlap())) {
       return false;
@@ -165,7 +172,7 @@ final class RequestBacklog {
   }
 
   boolean isFull() {
-    return size() >= MAX_REQUESTS || refusals >= MAX_REFUSALS || bytes >= MAX_BYTES;
+    return size() >= MAX_REQUESTS || (!share.isShed() && size() >= share.unanswered()) || refusals >= MAX_REFUSALS || bytes >= MAX_BYTES;
   }
 
   private int size() {

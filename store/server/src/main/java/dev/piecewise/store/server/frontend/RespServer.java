@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.Uptime;
@@ -23,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
 public final class RespServer implements AutoCloseable {
@@ -168,11 +169,11 @@ public final class RespServer implements AutoCloseable {
               node.stop(socket, () -> clientRegistry.release(client));
             });
 
-    IntSupplier mostUnanswered =
+    Supplier<ClientShare> share =
         () ->
             node.inspectNow(coordinator, Coordinator.class)
-                .map(it -> it.mostUnansweredFor(asker))
-                .orElse(Integer.MAX_VALUE);
+                .map(it -> it.shareOf(asker))
+                .orElse(ClientShare.UNLIMITED);
     client
         .pipeline()
         .addLast(
@@ -180,7 +181,7 @@ public final class RespServer implements AutoCloseable {
                 client,
                 clientSession,
                 shared,
-                mostUnanswered,
+                share,
                 input -> node.send(connection, input)));
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,7 +51,7 @@ class ClientSocketTest {
     channel
         .pipeline()
         .addLast(
-            new ClientSocket(channel, clientSession, shared, () -> Integer.MAX_VALUE, this::take));
+            new ClientSocket(channel, clientSession, shared, () -> ClientShare.UNLIMITED, this::take));
   }
 
   @AfterEach

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,7 @@ class SheddingTest {
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Call> passedOn = new ArrayList<>();
-  private int advice = 2;
+  private ClientShare advice = new ClientShare(2, true);
 
   @BeforeEach
   void connect() {
@@ -82,7 +83,7 @@ class SheddingTest {
 
   @Test
   void withoutAdviceALongPipelineIsSlowedAndNotRefused() {
-    advice = Integer.MAX_VALUE;
+    advice = ClientShare.UNLIMITED;
     send(TXN.repeat(5_000));
     assertThat(passedOn).hasSize(5_000);
     assertThat(channel.config().isAutoRead()).isFalse();
