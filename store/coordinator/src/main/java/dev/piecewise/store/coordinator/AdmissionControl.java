@@ -34,6 +34,11 @@ final class AdmissionControl {
   private static final int LEAST_FOR_A_SHARD = 2;
 
   static final int L = CoordinatorSettings.Admission.K("L",10), F = CoordinatorSettings.Admission.K("F",37);
+  /** An attempt that turns out to be a copy has cost about as much as so many look-ups. */
+  private static final int LOOK_UPS_PER_COPY = CoordinatorSettings.Admission.K("P",8);
+
+  private static final int MOST_LOOK_UPS = 8 * LOOK_UPS_PER_COPY;
+
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
   private final CoordinatorSettings settings;
@@ -58,6 +63,7 @@ final class AdmissionControl {
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
   private int permitsOfAShard;
+  private int lookUps;
   private int admittedWeight;
   private int waitingWeight;
 
@@ -165,6 +171,14 @@ final class AdmissionControl {
   /** A transaction turned out to have been sent before. */
   void metCopy(OpenRequest open) {
     shed.noteCopy(open.request.client());
+    lookUps = Math.min(lookUps + LOOK_UPS_PER_COPY, MOST_LOOK_UPS);
+  }
+
+  /** Whether a transaction that begins now is likely enough to be a copy to look its id up first. */
+  boolean spendLookUp() {
+    boolean isLikely = lookUps > 0;
+    lookUps -= isLikely ? 1 : 0;
+    return isLikely;
   }
 
   /** A replica has said who leads, which may have made its shard reachable. */

@@ -68,6 +68,10 @@ final class RequestScheduler {
 
   void admit(OpenRequest open, Context context) {
     CommandHandler commandHandler = CommandHandler.of(open.request.command(), coordinatorSettings);
+    if (open.request.command() instanceof Command.RunOnce && admission.spendLookUp()) {
+      context.mark("admitted while clients resend");
+      commandHandler.expectTwin();
+    }
     start(new RunningRequest(open, commandHandler, attemptIdGenerator.age(context)), context);
   }
 

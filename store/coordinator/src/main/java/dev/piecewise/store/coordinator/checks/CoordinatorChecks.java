@@ -222,7 +222,7 @@ public final class CoordinatorChecks implements Suite {
             .clockReadings(0, 10, 100, 500)
             .reachesMark(
                 COMMITTED, "waited for a slow shard", "refused: slow shard", "refused: overload")
-            .reachesMark("met a copy")
+            .reachesMark("admitted while clients resend")
             .search(Search.deep(LOOSE, 1000, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.burstBesideOthers())
             .with(CoordinatorPieces.SHEDDING)
