@@ -27,15 +27,13 @@ import java.util.stream.Stream;
  * shards, until that shard's vote. So what waits for a slow or dead shard is in nobody else's way.
  */
 final class AdmissionControl {
-  /** However heavy requests are, so many may be under way. */
-  private static final int LEAST_IN_A_WINDOW = 8;
+  /** The permits of a shard that is seldom used, if its share allows. */
+  static final int IDLE_FOR_A_SHARD = 4;
 
-  /** However many nodes share a shard's window. */
-  private static final int LEAST_FOR_A_SHARD = 2;
+  static final int L = CoordinatorSettings.Admission.K("L",2);
 
-  static final int L = CoordinatorSettings.Admission.K("L",10), F = CoordinatorSettings.Admission.K("F",37);
   /** An attempt that turns out to be a copy has cost about as much as so many look-ups. */
-  private static final int LOOK_UPS_PER_COPY = CoordinatorSettings.Admission.K("P",8);
+  private static final int LOOK_UPS_PER_COPY = CoordinatorSettings.Admission.K("P",16);
 
   private static final int MOST_LOOK_UPS = 8 * LOOK_UPS_PER_COPY;
 
@@ -73,6 +71,9 @@ final class AdmissionControl {
   /** A running median of how long first votes take. */
   private int delayTicks;
 
+  /** A delay that the narrowest window did not cure, and so is that of slow disks or links. */
+  private int unavoidableTicks;
+
   AdmissionControl(
       RoutingTable routingTable, DeadlineTracker deadlines, CoordinatorSettings settings) {
     this.deadlines = deadlines;
@@ -80,17 +81,15 @@ final class AdmissionControl {
     this.settings = settings;
     limits = settings.admission();
     shed = new ShedClients(limits.shedding());
-    transactions = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window());
-    reads = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window());
-    sweeps = new AdmissionWindow(AdmissionWindow.NO_SHARD, Math.ceilDiv(limits.window(), 4));
+    transactions = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), limits.window());
+    reads = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), 2 * limits.window());
+    sweeps = new AdmissionWindow(AdmissionWindow.NO_SHARD, limits.window(), 2 * limits.window());
     followMap();
   }
 
   /** The nodes share each shard's window, so its sum does not grow with the cluster. */
   void followMap() {
-    int share = limits.shardWindow() / routingTable.nodeCount();
-    permitsOfAShard = Math.min(limits.shardWindow(), Math.max(LEAST_FOR_A_SHARD, share));
-    byShard.values().forEach(window -> window.resize(permitsOfAShard));
+    permitsOfAShard = Math.ceilDiv(limits.shardWindow(), routingTable.nodeCount());
   }
 
   boolean needsTicks() {
@@ -195,20 +194,27 @@ final class AdmissionControl {
     }
     if (!open.hasHadAVote) {
       open.hasHadAVote = true;
-      int timeoutTicks = settings.patienceTicks() / 4;
-      delayTicks += Integer.signum(Math.min(ticks, timeoutTicks) - delayTicks);
       AdmissionWindow first = firstWindowOf(open);
-      first.note(ticks <= F);
+      noteFirstVote(first, ticks);
       releaseIfHeld(first, open);
     }
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
-        window.note(ticks <= L + 2 * delayTicks);
-        release(window, open);
+        window.noteVote(ticks <= L + 2 * delayTicks, permitsOfAShard);
+        release(window);
         return;
       }
     }
+  }
+
+  private void noteFirstVote(AdmissionWindow window, int ticks) {
+    if (window == transactions) {
+      delayTicks += Integer.signum(Math.min(ticks, settings.patienceTicks() / 4) - delayTicks);
+      unavoidableTicks = window.isNarrowest() ? delayTicks : Math.min(unavoidableTicks, delayTicks);
+    }
+    boolean isTimely = ticks <= Math.max(limits.timelyTicks(), unavoidableTicks * 3 / 2);
+    window.noteVote(isTimely, limits.admittedWeight());
   }
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
@@ -216,8 +222,8 @@ final class AdmissionControl {
     if (open.permits != null) {
       for (AdmissionWindow window : open.permits) {
         if (window.isForAShard()) {
-          window.note(false);
-          release(window, open);
+          window.noteVote(false, permitsOfAShard);
+          release(window);
         }
       }
       open.permits.removeIf(AdmissionWindow::isForAShard);
@@ -233,7 +239,7 @@ final class AdmissionControl {
   void release(OpenRequest open) {
     if (open.permits != null) {
       for (AdmissionWindow window : open.permits) {
-        release(window, open);
+        release(window);
       }
       open.permits = null;
       admittedWeight -= open.weight;
@@ -264,7 +270,8 @@ final class AdmissionControl {
       }
       window.removeOldestIf(
           open -> hasWaitedTooLong(open, window, context),
-          refusing(window.isForAShard() ? "refused: slow shard" : "refused: overload", context));
+          refusing(window.isForAShard() ? "refused: slow shard" : "refused: overload", context)
+              .andThen(open -> shed.noteRefusal(open.request.client())));
       if (isAway(window)) {
         window.removeOldestIf(OpenRequest::isBatch, refusing(BATCH_REFUSED, context));
       }
@@ -339,26 +346,20 @@ final class AdmissionControl {
     open.permits = shards;
     open.permits.add(firstWindowOf(open));
     for (AdmissionWindow window : open.permits) {
-      window.acquire(permitsFor(open, window));
+      window.acquire();
     }
     admittedWeight += open.weight;
     return open;
   }
 
-  private int permitsFor(OpenRequest open, AdmissionWindow window) {
-    return window.isForAShard()
-        ? 1
-        : Math.min(open.weight, Math.ceilDiv(limits.window(), LEAST_IN_A_WINDOW));
-  }
-
   private void releaseIfHeld(AdmissionWindow window, OpenRequest open) {
     if (open.permits != null && open.permits.remove(window)) {
-      release(window, open);
+      release(window);
     }
   }
 
-  private void release(AdmissionWindow window, OpenRequest open) {
-    window.release(permitsFor(open, window));
+  private void release(AdmissionWindow window) {
+    window.release();
     if (window.isForAShard() && !window.isEmpty()) {
       toRecheck.add(window.shard);
     }
@@ -405,7 +406,7 @@ final class AdmissionControl {
   private AdmissionWindow windowOf(int shard) {
     AdmissionWindow window = byShard.get(shard);
     if (window == null) {
-      window = new AdmissionWindow(shard, permitsOfAShard);
+      window = new AdmissionWindow(shard, 1, Math.min(IDLE_FOR_A_SHARD, permitsOfAShard));
       byShard.put(shard, window);
     }
     return window;

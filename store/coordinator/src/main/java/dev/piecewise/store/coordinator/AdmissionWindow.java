@@ -14,12 +14,13 @@ import java.util.function.Predicate;
 /**
  * So many permits, and the requests that wait for them. Clients take turns, so one that asks for
  * much delays mostly itself.
+ *
+ * <p>Its size is fixed in time, since machines differ tenfold in speed: each timely vote adds half a
+ * permit if they are wanted, and each late one takes half away. Unused permits lapse, so that the
+ * backlog after a stall does not all begin at once.
  */
 final class AdmissionWindow {
   static final int NO_SHARD = -1;
-
-  /** Timeouts leave at least one in so many permits. */
-  private static final int MOST_NARROWING = CoordinatorSettings.Admission.K("N",8);
 
   /** The shard that it is for, or {@link #NO_SHARD}. */
   final int shard;
@@ -27,52 +28,56 @@ final class AdmissionWindow {
   /** The next client to be served is first, and so is the oldest request of each. */
   private final SequencedMap<Ref<?>, Deque<OpenRequest>> waiting = new LinkedHashMap<>();
 
-  private int size;
+  private final int least;
+  private final int idle;
+  private int halfPermits;
   private int inUse;
-  private int withheld;
 
   // These count from when the queue was last empty.
   private int ticks;
   private int servedAtTick;
   private int movingSinceTick;
 
-  AdmissionWindow(int shard, int size) {
+  /** Late votes leave it {@code least} permits, and disuse leaves it {@code idle}. */
+  AdmissionWindow(int shard, int least, int idle) {
     this.shard = shard;
-    this.size = size;
+    this.least = least;
+    this.idle = idle;
+    halfPermits = 2 * idle;
   }
 
   boolean isForAShard() {
     return shard != NO_SHARD;
   }
 
-  void resize(int permits) {
-    size = permits;
-    withheld = 0;
+  boolean isNarrowest() {
+    return halfPermits == 2 * least;
   }
 
   boolean hasRoom() {
-    return inUse + withheld < size;
+    return 2 * inUse < halfPermits;
   }
 
   boolean isIdle() {
     return inUse == 0 && isEmpty();
   }
 
-  void acquire(int permits) {
-    inUse += permits;
+  void acquire() {
+    inUse++;
   }
 
-  void release(int permits) {
-    Require.that(inUse >= permits, "a permit is released once");
-    inUse -= permits;
+  void release() {
+    Require.that(inUse > 0, "a permit is released once");
+    inUse--;
   }
 
-  /**
-   * Each timeout withholds a permit, and each timely vote gives one back. Only a machine or a key
-   * that is very slow needs this: a whole window would take it longer than a request may.
-   */
-  void note(boolean isTimely) {
-    withheld = Math.clamp(withheld + (isTimely ? -1 : 1), 0, size - Math.ceilDiv(size, MOST_NARROWING));
+  void noteVote(boolean isTimely, int most) {
+    if (!isTimely || (8 * inUse < halfPermits && halfPermits > 2 * idle)) {
+      halfPermits--;
+    } else if (4 * inUse >= halfPermits) {
+      halfPermits++;
+    }
+    halfPermits = Math.clamp(halfPermits, 2 * least, 2 * most);
   }
 
   boolean isEmpty() {

@@ -34,8 +34,9 @@ public record CoordinatorSettings(
    *     leader
    * @param waitingWeight requests that would make the queues heavier are answered {@code TryAgain}.
    *     Sockets stop reading at a quarter of it
-   * @param window how many small transactions may await their first vote, and how many reads
-   * @param shardWindow how many may await the vote of one shard, from all nodes together
+   * @param window how many transactions may always await their first vote, and how many reads
+   * @param shardWindow the most that may await the vote of one shard, from all nodes together
+   * @param timelyTicks a window grows while votes take no longer than this
    * @param resultBytes the most that unfinished rounds may have read between them
    */
   public record Admission(
@@ -43,15 +44,16 @@ public record CoordinatorSettings(
       int waitingWeight,
       int window,
       int shardWindow,
+      int timelyTicks,
       long resultBytes,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 65_536, K("W",128), K("S",384), 64 << 20, new Shedding(K("C",4), K("B",5), K("U",768), K("Q",2), K("A",4), K("CALM",100)));
+        new Admission(8_192, 65_536, K("W",16), K("S",1536), K("F",1), 64 << 20, new Shedding(K("C",4), K("B",10), K("U",768), K("Q",2), K("A",10), K("CALM",100)));
     static int K(String n,int d){String v=System.getenv("X_"+n);return v==null?d:Integer.parseInt(v);}
 
     /** So many may be under way, and as many may wait. Nobody is shed. */
     public static Admission of(int weight) {
-      return new Admission(weight, weight, weight, PRODUCTION.shardWindow, PRODUCTION.resultBytes, Shedding.NEVER);
+      return new Admission(weight, weight, weight, PRODUCTION.shardWindow, 1, PRODUCTION.resultBytes, Shedding.NEVER);
     }
   }
 
@@ -64,7 +66,7 @@ public record CoordinatorSettings(
    * @param waitTicks how long one of those may wait for admission
    * @param answerTicks after how long a read or a transaction with an id is answered, though it has
    *     not ended. Three times the shards' usual delay is added
-   * @param calmTicks how long after its last copy all that is forgotten
+   * @param calmTicks how long after its last copy or refusal all that is forgotten
    */
   public record Shedding(
       int copies, int backlogTicks, int unanswered, int waitTicks, int answerTicks, int calmTicks) {

@@ -60,6 +60,13 @@ final class ShedClients {
     }
   }
 
+  /** Or each lapse would let the backlog in, until copies showed again. */
+  void noteRefusal(Ref<?> client) {
+    if (include(client)) {
+      renew(client);
+    }
+  }
+
   void tick() {
     for (var each = resenders.values().iterator(); each.hasNext(); ) {
       Resender resender = each.next();

@@ -262,7 +262,7 @@ class CoordinatorTest {
 
   @Test
   void requestsThatWaitForOneKeyDoNotShutItsShardForLong() {
-    for (int count = 0; count <= Rig.SETTINGS.admission().shardWindow() / 6; count++) {
+    for (int count = 0; count <= AdmissionControl.IDLE_FOR_A_SHARD; count++) {
       rig.ask(new Command.Run(List.of(new Op.Add(ON_FIRST, 1))));
     }
     int before = rig.sent(Shard.Prepare.class).size();

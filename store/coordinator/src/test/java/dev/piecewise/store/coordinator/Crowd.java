@@ -1,5 +1,7 @@
 package dev.piecewise.store.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
@@ -30,6 +32,8 @@ import java.util.stream.IntStream;
  */
 final class Crowd {
   static final int SHARDS = 16;
+  private static final int TIMEOUT_MILLIS = 100;
+  private static final long COPY_TAG = 0;
   private static final int COORDINATORS = 4;
   private static final int SHARDS_ON_A_PROCESSOR = 4;
 
@@ -61,6 +65,7 @@ final class Crowd {
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMillis;
   private long tags;
+  private final Deque<Long> awaited = new ArrayDeque<>();
 
   private record Mail(double atMillis, Rig to, Shard.Reply reply) {}
 
@@ -73,6 +78,9 @@ final class Crowd {
 
     /** Whether it sends ids that have committed already. */
     boolean resends;
+
+    /** Whether it sends a copy of each request that has waited for {@link #TIMEOUT_MILLIS}. */
+    boolean timesOut;
 
     final List<Long> served = new ArrayList<>();
     final List<Long> refused = new ArrayList<>();
@@ -132,6 +140,7 @@ final class Crowd {
         next.to().tell(next.reply());
       }
       streams.forEach(this::offer);
+      sendCopies();
       for (Rig rig : rigs) {
         rig.pass(1);
         rig.sent.forEach(sent -> serve(rig, sent.to().node(), sent.message()));
@@ -158,18 +167,38 @@ final class Crowd {
     stream.due += stream.perSecond / 1_000;
     for (; stream.due >= 1 || stream.open < stream.keptOpen; stream.open++) {
       stream.due = Math.max(0, stream.due - 1);
-      List<Op> ops = stream.shards.get().stream().<Op>map(it -> new Op.Add(keys[it], 1)).toList();
-      var client = Store.CLIENT.at(9, "client " + streams.indexOf(stream));
       asked.put(++tags, new Asked(stream, nowMillis));
-      Rig rig =
-          stream.connectedTo != null ? stream.connectedTo : rigs.get(random.nextInt(COORDINATORS));
-      boolean patient = stream.keptOpen > 0 && stream.connectedTo == null;
-      Command command =
-          stream.resends
-              ? new Command.RunOnce(ops.getFirst().key(), Command.RunOnce.NO_DEADLINE, ops)
-              : new Command.Run(ops);
-      rig.tell(new Store.Request(client, tags, command, patient, Rig.FAR_OFF));
+      if (stream.timesOut) {
+        awaited.add(tags);
+      }
+      send(stream, tags, stream.resends);
     }
+  }
+
+  /** A copy only adds work. The waits that count are those of the first tries. */
+  private void sendCopies() {
+    for (; !awaited.isEmpty(); awaited.remove()) {
+      Asked request = asked.get(awaited.peek());
+      if (request != null) {
+        if (nowMillis - request.atMillis() < TIMEOUT_MILLIS) {
+          return;
+        }
+        send(request.stream(), COPY_TAG, true);
+      }
+    }
+  }
+
+  private void send(Stream stream, long tag, boolean isCopy) {
+    List<Op> ops = stream.shards.get().stream().<Op>map(it -> new Op.Add(keys[it], 1)).toList();
+    var client = Store.CLIENT.at(9, "client " + streams.indexOf(stream));
+    Rig rig =
+        stream.connectedTo != null ? stream.connectedTo : rigs.get(random.nextInt(COORDINATORS));
+    boolean patient = stream.keptOpen > 0 && stream.connectedTo == null;
+    Command command =
+        isCopy
+            ? new Command.RunOnce(ops.getFirst().key(), Command.RunOnce.NO_DEADLINE, ops)
+            : new Command.Run(ops);
+    rig.tell(new Store.Request(client, tag, command, patient, Rig.FAR_OFF));
   }
 
   private void serve(Rig rig, int shard, Object request) {
@@ -214,6 +243,9 @@ final class Crowd {
   }
 
   private void note(Store.Reply reply) {
+    if (reply.tag() == COPY_TAG) {
+      return;
+    }
     Asked request = asked.remove(reply.tag());
     Stream stream = request.stream();
     stream.open--;

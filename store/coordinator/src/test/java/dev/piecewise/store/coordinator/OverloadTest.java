@@ -26,6 +26,7 @@ class OverloadTest {
   void atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed(int capacity) {
     var sized = new Crowd(capacity);
     Stream users = sized.spreadFrom(0);
+    users.timesOut = true;
     users.perSecond = capacity / 2.0;
     sized.run(1);
     users.perSecond = 3 * capacity;
@@ -73,6 +74,7 @@ class OverloadTest {
     crowd.run(1);
     crowd.lockMillis[0] = 2;
     Stream hot = crowd.touching(0);
+    hot.timesOut = true;
     hot.perSecond = 1_500;
     crowd.run(8);
     assertThat(others.refused.size()).isZero();
@@ -136,6 +138,7 @@ class OverloadTest {
   void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
     Stream modest = running(CAPACITY / 10.0);
     Stream greedy = running(3 * CAPACITY);
+    greedy.timesOut = true;
     crowd.run(2);
     crowd.run(2);
     assertThat(greedy.refused.size()).isPositive();
@@ -146,6 +149,7 @@ class OverloadTest {
   void norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong() {
     crowd.lockMillis[0] = 5;
     Stream greedy = crowd.touching(0);
+    greedy.timesOut = true;
     greedy.perSecond = 1_500;
     List<Stream> modest = crowd.connections(20, () -> crowd.touching(0));
     crowd.run(8);

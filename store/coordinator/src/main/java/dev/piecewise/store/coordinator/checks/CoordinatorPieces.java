@@ -42,7 +42,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              2, 4, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
+              2, 4, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
           2,
           1,
           1,
@@ -57,7 +57,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           Duration.ofMillis(1),
           new CoordinatorSettings.Admission(
-              1, 2, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 4)),
+              1, 2, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 4)),
           2,
           1,
           1,
@@ -72,7 +72,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK,
           new CoordinatorSettings.Admission(
-              1, 1, 1, 1, 1 << 20, CoordinatorSettings.Shedding.NEVER),
+              1, 1, 1, 1, 0, 1 << 20, CoordinatorSettings.Shedding.NEVER),
           0,
           1,
           1,
@@ -87,7 +87,7 @@ public final class CoordinatorPieces {
       new CoordinatorSettings(
           TICK,
           new CoordinatorSettings.Admission(
-              1, 1, 1, 1, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
+              1, 1, 1, 1, 0, 1 << 20, new CoordinatorSettings.Shedding(1, 0, 1, 1, 1, 2)),
           0,
           1,
           1,
