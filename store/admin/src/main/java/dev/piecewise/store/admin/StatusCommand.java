@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -37,6 +38,8 @@ public final class StatusCommand implements Runnable {
       printNodes(status, out);
       printWitness(status.witness(), out);
       printShards(status, out);
+      printBlocked(status, out);
+      printZones(status, out);
     }
   }
 
@@ -63,6 +66,12 @@ public final class StatusCommand implements Runnable {
     status.nodes().stream()
         .filter(Status.Node::diskHung)
         .forEach(node -> out.printf("Node %d answers, but its disk hangs.%n", node.id()));
+    list(
+        status,
+        it -> "cpu".equals(it.slow()),
+        "Slow for want of CPU time, and so given no lead",
+        out);
+    list(status, it -> "disk".equals(it.slow()), "On a slow disk, and so given no lead", out);
     list(status, Status.Node::oldDisk, "On a disk that has gone back, and not caught up", out);
     list(status, Status.Node::waiting, "Waiting for the directory, a witness or resume", out);
     out.printf(
@@ -80,6 +89,48 @@ public final class StatusCommand implements Runnable {
     if (!nodes.isEmpty()) {
       out.printf("%s: %s.%n", what, Diagnosis.name(nodes));
     }
+  }
+
+  private static void printZones(Status status, PrintWriter out) {
+    status.nodes().stream()
+        .filter(node -> node.zone() != null)
+        .collect(
+            Collectors.groupingBy(
+                Status.Node::zone,
+                TreeMap::new,
+                Collectors.mapping(Status.Node::id, Collectors.toList())))
+        .forEach(
+            (zone, nodes) -> {
+              Predicate<List<Integer>> stops =
+                  replicas -> status.zoneWithMostOf(replicas).equals(Optional.of(zone));
+              long shards =
+                  status.shards().stream().map(Status.Shard::replicas).filter(stops).count();
+              out.printf(
+                  "Zone %s has %s. Its loss would stop %s%s.%n",
+                  zone,
+                  Diagnosis.name(nodes),
+                  shards == 0 ? "no shard" : shards + " of the shards",
+                  stops.test(status.directoryReplicas()) ? ", and would stop the directory" : "");
+            });
+  }
+
+  private static void printBlocked(Status status, PrintWriter out) {
+    if (!status.blocked().isEmpty()) {
+      out.printf(
+          "Attempts that keep keys locked until a shard is back: %d%s.%n",
+          status.blocked().size(),
+          status.blocked().size() > MOST_SHARDS_LISTED ? ", which --json lists" : "");
+    }
+    status.blocked().stream()
+        .limit(MOST_SHARDS_LISTED)
+        .forEach(
+            it ->
+                out.printf(
+                    "  %s on shard %d waits for shards %s, and holds %s%n",
+                    it.id() == null ? "one" : Json.write(it.id()),
+                    it.shard(),
+                    it.waitsFor(),
+                    it.keys().stream().map(Json::write).collect(Collectors.joining(", "))));
   }
 
   private static void printWitness(WitnessStatus witness, PrintWriter out) {

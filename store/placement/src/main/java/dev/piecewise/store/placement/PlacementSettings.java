@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.Topology;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -13,7 +14,7 @@ import java.util.Optional;
  *     witness
  * @param replicas how many a group should have, if there are enough nodes
  * @param mostTasks moves and splits under way at once, not counting stalled ones; half of them are
- *     kept for operators
+ *     kept for operators. A large cluster has {@linkplain #mostPlannedTasks more}
  * @param mostReceipts how many requests are remembered by their ids
  */
 public record PlacementSettings(
@@ -34,6 +35,11 @@ public record PlacementSettings(
    * @param calm how long the balancer keeps still after a move or split; empty for ever
    */
   public record Patience(int down, int dead, Optional<Integer> calm) {}
+
+  /** A move keeps two nodes busy, so a large cluster repairs a whole rack at once. */
+  int mostPlannedTasks(Topology topology) {
+    return Math.clamp(topology.members().size() / 2, mostTasks / 2, 4 * mostTasks);
+  }
 
   public static PlacementSettings production(
       int repairAfterSeconds, Optional<Integer> balanceAfterSeconds) {
