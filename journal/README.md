@@ -12,7 +12,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) · [The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) · [Names and modules](names-and-modules.md) |
 | Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
-| Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) · [Dated ids](dated-ids.md) |
+| Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md) · [Windows and shedding](windows.md), which supersedes those three · [Who gathers the votes](gathering.md) · [Large values](large-values.md) · [Dated ids](dated-ids.md) |
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Disk marks](disk-marks.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) · [Uncertain outcomes](uncertain-outcomes.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) · [Merging across shards again](merged-pipelines.md) · [Answering within 2 s](request-deadlines.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) · [The witness's files](witness-files.md) |

@@ -876,3 +876,11 @@ and that is the promise which the patch's header names.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `DefaultSettingsTest.norDoesAPipelineOfIoredis` | After `SIGSTOP`, its script waits until every thread of the node has stopped | The assertions and times are the same. On three crowded cores the old script failed in 4 runs of 25: the node took the `SET` before it stopped, and rightly answered `OK` or `-INDOUBT`. The key was right each time. The new one failed in none of 22 |
+
+# For shedding by copies
+
+[A client that never resends is now slowed and not refused](windows.md#what-it-costs), so the clients that these tests expect to be refused now send a copy after 100 ms. No limit or rate has changed.
+
+| Test | Change | How strict it is |
+|---|---|---|
+| In `OverloadTest`: `atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed`, `aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut`, `itIsTheGreedyClientThatIsRefusedAndNotTheModestOne` and `norIsTheModestOneRefused…` | The overloading stream `timesOut` | The copies add work, and count as neither served nor refused. The tests no longer demand early refusals for a client that never resends, and failed without this change. `aLoaderThatSendsFasterThanItIsServedIsNotRefused` demands the opposite |

@@ -30,10 +30,8 @@ final class AdmissionControl {
   /** The permits of a shard that is seldom used, if its share allows. */
   static final int IDLE_FOR_A_SHARD = 4;
 
-  static final int L = CoordinatorSettings.Admission.K("L",2);
-
   /** An attempt that turns out to be a copy has cost about as much as so many look-ups. */
-  private static final int LOOK_UPS_PER_COPY = CoordinatorSettings.Admission.K("P",16);
+  private static final int LOOK_UPS_PER_COPY = 16;
 
   private static final int MOST_LOOK_UPS = 8 * LOOK_UPS_PER_COPY;
 
@@ -201,7 +199,7 @@ final class AdmissionControl {
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
-        window.noteVote(ticks <= L + 2 * delayTicks, permitsOfAShard);
+        window.noteVote(ticks <= 2 * (limits.timelyTicks() + delayTicks), permitsOfAShard);
         release(window);
         return;
       }

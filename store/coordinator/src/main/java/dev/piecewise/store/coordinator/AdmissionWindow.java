@@ -77,7 +77,7 @@ final class AdmissionWindow {
     } else if (4 * inUse >= halfPermits) {
       halfPermits++;
     }
-    halfPermits = Math.clamp(halfPermits, 2 * least, 2 * most);
+    halfPermits = Math.max(2 * least, Math.min(halfPermits, 2 * most));
   }
 
   boolean isEmpty() {

@@ -48,8 +48,7 @@ public record CoordinatorSettings(
       long resultBytes,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 65_536, K("W",16), K("S",1536), K("F",1), 64 << 20, new Shedding(K("C",4), K("B",10), K("U",768), K("Q",2), K("A",10), K("CALM",100)));
-    static int K(String n,int d){String v=System.getenv("X_"+n);return v==null?d:Integer.parseInt(v);}
+        new Admission(8_192, 65_536, 16, 1_536, 1, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100));
 
     /** So many may be under way, and as many may wait. Nobody is shed. */
     public static Admission of(int weight) {

@@ -113,6 +113,14 @@ class OverloadTest {
   }
 
   @Test
+  void aLoaderThatSendsFasterThanItIsServedIsNotRefused() {
+    Stream loader = running(2 * CAPACITY);
+    crowd.run(3);
+    assertThat(loader.refused).isEmpty();
+    assertThat(loader.served.size() / 3).isGreaterThan(CAPACITY * 85 / 100);
+  }
+
+  @Test
   void loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin() {
     var loaders = new ArrayList<>(crowd.loadingConnections(2_048));
     crowd.run(3);
@@ -137,8 +145,10 @@ class OverloadTest {
   @Test
   void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
     Stream modest = running(CAPACITY / 10.0);
-    Stream greedy = running(3 * CAPACITY);
+    Stream greedy = crowd.spreadFrom(0);
     greedy.timesOut = true;
+    greedy.perSecond = 3 * CAPACITY;
+    crowd.run(1);
     crowd.run(2);
     crowd.run(2);
     assertThat(greedy.refused.size()).isPositive();

@@ -52,7 +52,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
 
   /** A refused request soon comes back, so this bounds how often a backlog goes round. */
-  private static final long REST_AFTER_REFUSING_NANOS = 1_000_000L * Integer.parseInt(System.getenv().getOrDefault("X_R","30"));
+  private static final long REST_AFTER_REFUSING_NANOS = 30_000_000;
 
   /** After so much of what was kept, the other clients of this thread get a turn. */
   private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;

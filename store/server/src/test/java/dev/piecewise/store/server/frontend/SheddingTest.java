@@ -92,6 +92,18 @@ class SheddingTest {
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
+  @Test
+  void aClientThatIsNotShedIsLeftUnreadBeyondItsShare() {
+    advice = new ClientShare(2, false);
+    send(TXN.repeat(3));
+    assertThat(passedOn).hasSize(3);
+    answer("first");
+    assertThat(channel.config().isAutoRead()).isFalse();
+    answer("second");
+    assertThat(channel.config().isAutoRead()).isTrue();
+    assertThat(replies()).containsExactly("+first", "+second");
+  }
+
   private void pass(SocketProtocol.Input input) {
     passedOn.addAll(((SocketProtocol.Calls) input).calls());
   }
