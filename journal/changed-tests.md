@@ -884,3 +884,8 @@ and that is the promise which the patch's header names.
 | Test | Change | How strict it is |
 |---|---|---|
 | In `OverloadTest`: `atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed`, `aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut`, `itIsTheGreedyClientThatIsRefusedAndNotTheModestOne` and `norIsTheModestOneRefused…` | The overloading stream `timesOut` | The copies add work, and count as neither served nor refused. The tests no longer demand early refusals for a client that never resends, and failed without this change. `aLoaderThatSendsFasterThanItIsServedIsNotRefused` demands the opposite |
+# Loops that own their links
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `RemoteLinkTest.aCongestedNodeDropsRemoteMessagesAndRecovers` | The machine that is stuck runs on the second loop. The test waits for the congestion to end, and then demands that a message arrives | A stuck loop no longer reads its own link, so the sender's limit acts there, which two other tests cover. The receiver's limit needs another loop to read. A local message now overtakes a backlog from peers, so it no longer shows that the backlog is gone |
