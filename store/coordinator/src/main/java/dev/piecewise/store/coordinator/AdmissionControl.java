@@ -30,10 +30,8 @@ final class AdmissionControl {
   /** The permits of a shard that is seldom used, if its share allows. */
   static final int IDLE_FOR_A_SHARD = 4;
 
-  /** An attempt that turns out to be a copy has cost about as much as so many look-ups. */
-  private static final int LOOK_UPS_PER_COPY = 16;
-
-  private static final int MOST_LOOK_UPS = 8 * LOOK_UPS_PER_COPY;
+  /** Look-ups are owed for no more than so many copies. */
+  private static final int COPIES_REMEMBERED = 8;
 
   private static final String BATCH_REFUSED = "refused: batch for a shard without a leader";
 
@@ -168,7 +166,8 @@ final class AdmissionControl {
   /** A transaction turned out to have been sent before. */
   void metCopy(OpenRequest open) {
     shed.noteCopy(open.request.client());
-    lookUps = Math.min(lookUps + LOOK_UPS_PER_COPY, MOST_LOOK_UPS);
+    int perCopy = limits.shedding().lookUpsPerCopy();
+    lookUps = Math.min(lookUps + perCopy, COPIES_REMEMBERED * perCopy);
   }
 
   /** Whether a transaction that begins now is likely enough to be a copy to look its id up first. */

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param withdrawTicks the further wait after which it is answered {@code InDoubt}
  * @param pageKeys the most keys to ask of a shard at once
  * @param retention how long shards keep ids, which is how far off a deadline may be
+ * @param readPasses how often a {@link SnapshotRead} may read its keys before it locks them
  */
 public record CoordinatorSettings(
     Duration tick,
@@ -25,7 +26,34 @@ public record CoordinatorSettings(
     int patienceTicks,
     int withdrawTicks,
     int pageKeys,
-    Duration retention) {
+    Duration retention,
+    int readPasses) {
+  private static final int READ_PASSES = 6;
+
+  public CoordinatorSettings(
+      Duration tick,
+      Admission admission,
+      int eagerRetries,
+      int quietTicks,
+      int resendTicks,
+      int downTicks,
+      int patienceTicks,
+      int withdrawTicks,
+      int pageKeys,
+      Duration retention) {
+    this(
+        tick,
+        admission,
+        eagerRetries,
+        quietTicks,
+        resendTicks,
+        downTicks,
+        patienceTicks,
+        withdrawTicks,
+        pageKeys,
+        retention,
+        READ_PASSES);
+  }
 
   /**
    * How much work is admitted. Memory is counted by {@link OpenRequest#weight}.
@@ -48,7 +76,7 @@ public record CoordinatorSettings(
       long resultBytes,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 65_536, 16, 1_536, 1, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100));
+        new Admission(8_192, 65_536, 16, 1_536, 1, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100, 16));
 
     /** So many may be under way, and as many may wait. Nobody is shed. */
     public static Admission of(int weight) {
@@ -66,10 +94,11 @@ public record CoordinatorSettings(
    * @param answerTicks after how long a read or a transaction with an id is answered, though it has
    *     not ended. Three times the shards' usual delay is added
    * @param calmTicks how long after its last copy or refusal all that is forgotten
+   * @param lookUpsPerCopy how many transactions look their ids up first after any client's copy. An attempt at a copy costs about as much as so many look-ups
    */
   public record Shedding(
-      int copies, int backlogTicks, int unanswered, int waitTicks, int answerTicks, int calmTicks) {
-    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 1, 0);
+      int copies, int backlogTicks, int unanswered, int waitTicks, int answerTicks, int calmTicks, int lookUpsPerCopy) {
+    public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 1, 0, 0);
   }
 
   /**
@@ -95,6 +124,14 @@ public record CoordinatorSettings(
   }
 
   public CoordinatorSettings withRetention(Duration time) {
+    return with(time, readPasses);
+  }
+
+  public CoordinatorSettings withReadPasses(int passes) {
+    return with(retention, passes);
+  }
+
+  private CoordinatorSettings with(Duration time, int passes) {
     return new CoordinatorSettings(
         tick,
         admission,
@@ -105,6 +142,7 @@ public record CoordinatorSettings(
         patienceTicks,
         withdrawTicks,
         pageKeys,
-        time);
+        time,
+        passes);
   }
 }
