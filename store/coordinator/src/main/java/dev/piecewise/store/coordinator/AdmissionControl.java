@@ -2,10 +2,10 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.store.contracts.store.Command;
-import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -170,7 +170,9 @@ final class AdmissionControl {
     lookUps = Math.min(lookUps + perCopy, COPIES_REMEMBERED * perCopy);
   }
 
-  /** Whether a transaction that begins now is likely enough to be a copy to look its id up first. */
+  /**
+   * Whether a transaction that begins now is likely enough to be a copy to look its id up first.
+   */
   boolean spendLookUp() {
     boolean isLikely = lookUps > 0;
     lookUps -= isLikely ? 1 : 0;

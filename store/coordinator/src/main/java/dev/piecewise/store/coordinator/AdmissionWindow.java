@@ -15,8 +15,8 @@ import java.util.function.Predicate;
  * So many permits, and the requests that wait for them. Clients take turns, so one that asks for
  * much delays mostly itself.
  *
- * <p>Its size is fixed in time, since machines differ tenfold in speed: each timely vote adds half a
- * permit if they are wanted, and each late one takes half away. Unused permits lapse, so that the
+ * <p>Its size is fixed in time, since machines differ tenfold in speed: each timely vote adds half
+ * a permit if they are wanted, and each late one takes half away. Unused permits lapse, so that the
  * backlog after a stall does not all begin at once.
  */
 final class AdmissionWindow {

@@ -76,11 +76,19 @@ public record CoordinatorSettings(
       long resultBytes,
       Shedding shedding) {
     static final Admission PRODUCTION =
-        new Admission(8_192, 65_536, 16, 1_536, 1, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100, 16));
+        new Admission(
+            8_192, 65_536, 16, 1_536, 1, 64 << 20, new Shedding(4, 10, 768, 2, 10, 100, 16));
 
     /** So many may be under way, and as many may wait. Nobody is shed. */
     public static Admission of(int weight) {
-      return new Admission(weight, weight, weight, PRODUCTION.shardWindow, 1, PRODUCTION.resultBytes, Shedding.NEVER);
+      return new Admission(
+          weight,
+          weight,
+          weight,
+          PRODUCTION.shardWindow,
+          1,
+          PRODUCTION.resultBytes,
+          Shedding.NEVER);
     }
   }
 
@@ -94,10 +102,17 @@ public record CoordinatorSettings(
    * @param answerTicks after how long a read or a transaction with an id is answered, though it has
    *     not ended. Three times the shards' usual delay is added
    * @param calmTicks how long after its last copy or refusal all that is forgotten
-   * @param lookUpsPerCopy how many transactions look their ids up first after any client's copy. An attempt at a copy costs about as much as so many look-ups
+   * @param lookUpsPerCopy how many transactions look their ids up first after any client's copy. An
+   *     attempt at a copy costs about as much as so many look-ups
    */
   public record Shedding(
-      int copies, int backlogTicks, int unanswered, int waitTicks, int answerTicks, int calmTicks, int lookUpsPerCopy) {
+      int copies,
+      int backlogTicks,
+      int unanswered,
+      int waitTicks,
+      int answerTicks,
+      int calmTicks,
+      int lookUpsPerCopy) {
     public static final Shedding NEVER = new Shedding(1, 1, 1, 1, 1, 0, 0);
   }
 

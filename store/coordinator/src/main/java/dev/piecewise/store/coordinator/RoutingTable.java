@@ -46,7 +46,10 @@ final class RoutingTable {
       leaderLocator.moveTo(owner);
       byShard.put(owner.shard(), leaderLocator);
     }
-    byRange = map.ranges().stream().map(range -> byShard.get(range.owner().shard())).toArray(LeaderLocator[]::new);
+    byRange =
+        map.ranges().stream()
+            .map(range -> byShard.get(range.owner().shard()))
+            .toArray(LeaderLocator[]::new);
     troubled.retainAll(byShard.keySet());
     byShard.values().forEach(this::watch);
   }
@@ -57,7 +60,8 @@ final class RoutingTable {
 
   /** How many nodes hold shards. */
   int nodeCount() {
-    return (int) map.ranges().stream().flatMap(range -> range.owner().nodes().stream()).distinct().count();
+    return (int)
+        map.ranges().stream().flatMap(range -> range.owner().nodes().stream()).distinct().count();
   }
 
   /** Null if the map has no such shard. */

@@ -1,7 +1,5 @@
 package dev.piecewise.store.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
@@ -14,10 +12,12 @@ import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.store.Store;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.ParsedRequest;

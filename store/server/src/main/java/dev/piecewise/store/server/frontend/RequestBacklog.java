@@ -1,7 +1,7 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
@@ -78,7 +78,8 @@ final class RequestBacklog {
    * is only a reference.
    */
   boolean shed(ParsedRequest request) {
-    if (!share.isShed() || size() < share.unanswered()
+    if (!share.isShed()
+        || size() < share.unanswered()
         || insideMulti
         || !(request instanceof Call call && call.mayOverlap())) {
       return false;
@@ -172,7 +173,10 @@ final class RequestBacklog {
   }
 
   boolean isFull() {
-    return size() >= MAX_REQUESTS || (!share.isShed() && size() >= share.unanswered()) || refusals >= MAX_REFUSALS || bytes >= MAX_BYTES;
+    return size() >= MAX_REQUESTS
+        || (!share.isShed() && size() >= share.unanswered())
+        || refusals >= MAX_REFUSALS
+        || bytes >= MAX_BYTES;
   }
 
   private int size() {

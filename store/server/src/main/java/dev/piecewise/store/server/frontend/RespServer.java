@@ -1,11 +1,11 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Connection;
@@ -178,11 +178,7 @@ public final class RespServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new ClientSocket(
-                client,
-                clientSession,
-                shared,
-                share,
-                input -> node.send(connection, input)));
+                client, clientSession, shared, share, input -> node.send(connection, input)));
   }
 
   private void overflow(Channel client) {

@@ -1,9 +1,9 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.coordinator.ClientShare;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -51,7 +51,8 @@ class ClientSocketTest {
     channel
         .pipeline()
         .addLast(
-            new ClientSocket(channel, clientSession, shared, () -> ClientShare.UNLIMITED, this::take));
+            new ClientSocket(
+                channel, clientSession, shared, () -> ClientShare.UNLIMITED, this::take));
   }
 
   @AfterEach
