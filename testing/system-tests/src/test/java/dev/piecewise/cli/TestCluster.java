@@ -159,6 +159,12 @@ public final class TestCluster implements AutoCloseable {
     return cluster.process(node).isPresent();
   }
 
+  /** Sends SIGTERM, and returns once the process has ended. */
+  public void terminate(int node) {
+    cluster.process(node).orElseThrow().destroy();
+    await("node " + node + " has ended", _ -> !runs(node));
+  }
+
   public void pause(int node) {
     signal("STOP", cluster.process(node).orElseThrow().pid());
   }

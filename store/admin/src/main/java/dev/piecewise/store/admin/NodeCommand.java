@@ -227,6 +227,7 @@ public final class NodeCommand implements Callable<Integer> {
           current.set(node);
           return node;
         });
+    TerminationSignal.exitAfter(() -> current.get().stopGracefully());
     out.printf("Node %d serves clients on %s and peers on %s.%n", id, self.client(), self.peer());
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();

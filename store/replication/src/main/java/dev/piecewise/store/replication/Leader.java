@@ -92,6 +92,13 @@ final class Leader {
     return reconfiguration.heir();
   }
 
+  /** A member that could take over now, having been sent all, or {@code NOBODY}. */
+  int deputy(Context context) {
+    release(context);
+    pump(context);
+    return reconfiguration.deputy();
+  }
+
   /** The peers that should hold everything that this log has forgotten. */
   List<Integer> sources() {
     return progressTracker.all().stream()

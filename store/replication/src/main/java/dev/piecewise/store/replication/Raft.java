@@ -37,6 +37,9 @@ public final class Raft {
   /** The leader has stepped down, and the receiver should stand at once (§3.10). */
   public record TimeoutNow(long term) implements Message {}
 
+  /** From a node that is about to stop, to its own replica: hand the lead of this term over. */
+  public record TransferLeadership(long term) implements Message {}
+
   /** The sender of the message that this answers is in an earlier term. */
   public record StaleTerm(long term) implements Message {}
 

@@ -353,6 +353,12 @@ public final class Replica implements Machine<Object> {
           election.poll(context);
         }
       }
+      case Raft.TransferLeadership(long term) -> {
+        if (leader != null && term == self.term()) {
+          handOverTo(leader.deputy(context), context);
+          context.mark(leader == null ? "lead transferred" : "no deputy for a transfer");
+        }
+      }
       case Raft.TimeoutNow(long term) -> {
         if (term == self.term()) {
           dropRole(context);

@@ -20,6 +20,7 @@ public final class ReplicationChecks implements Suite {
             DamageChecks.all(),
             DemotionChecks.all(),
             RetirementChecks.all(),
+            TransferChecks.all(),
             DuplicateIdChecks.all(),
             ForcedRestartChecks.all())
         .flatMap(List::stream)

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class ClientRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
 
-  private final int maxClients;
+  private int maxClients;
   private final long budgetBytes;
   private final Monitor monitor;
   private final Map<Channel, ClientSession> sessions = new LinkedHashMap<>();
@@ -70,6 +70,10 @@ final class ClientRegistry {
     var session = new ClientSession(++admitted, client, this);
     sessions.put(client, session);
     return session;
+  }
+
+  synchronized void stopAdmitting() {
+    maxClients = 0;
   }
 
   /** Those with these ids, or all if none is given, oldest first. */

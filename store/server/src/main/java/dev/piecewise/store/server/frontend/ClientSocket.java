@@ -78,6 +78,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<SocketProtocol.Output> outputs) {}
 
+  /**
+   * As an event in the pipeline: take no more requests, and hang up once the others are answered.
+   */
+  record Drain(CompletableFuture<Void> answered) {}
+
   /** The weight of the replies that wait in the connection, as an event in the pipeline. */
   record HeldReplies(long bytes) {}
 
@@ -88,6 +93,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final ClientSession clientSession;
   private final Shared shared;
   private final Consumer<SocketProtocol.Input> connection;
+  private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final RequestBacklog requestBacklog = new RequestBacklog();
@@ -302,6 +308,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (event instanceof HeldReplies(long bytes)) {
       heldReplyBytes = bytes;
       reportMemory();
+    } else if (event instanceof Drain(CompletableFuture<Void> answered)) {
+      var _ = hungUp.thenRun(() -> answered.complete(null));
+      saidGoodbye = true;
+      proceed();
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
@@ -358,6 +368,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
    * To close a socket with unread input would reset it, and drop the replies that are on their way.
    */
   private void hangUp() {
+    hungUp.complete(null);
     if (inputEnded || !channel.isActive() || !(channel instanceof DuplexChannel duplex)) {
       var _ = channel.close();
       return;

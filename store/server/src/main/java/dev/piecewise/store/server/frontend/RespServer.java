@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
@@ -121,6 +122,23 @@ public final class RespServer implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
+  }
+
+  /**
+   * Takes no more clients or requests, and completes once all that were taken have been answered.
+   * What a client has sent beyond those has no effect.
+   */
+  public CompletableFuture<Void> drain() {
+    clientRegistry.stopAdmitting();
+    var _ = listener.close();
+    var all = new ArrayList<CompletableFuture<Void>>();
+    for (Channel client : clientRegistry.all()) {
+      var answered = new CompletableFuture<Void>();
+      client.closeFuture().addListener(_ -> answered.complete(null));
+      client.pipeline().fireUserEventTriggered(new ClientSocket.Drain(answered));
+      all.add(answered);
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
   }
 
   /** Closes every client too. Call it before the node is closed. */

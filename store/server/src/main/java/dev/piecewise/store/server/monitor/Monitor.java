@@ -43,7 +43,7 @@ public final class Monitor implements NodeObserver {
         Shard.CLIENT);
   }
 
-  /** The node's life has ended, though its process may begin another. */
+  /** The node's life is ending, though its process may begin another. */
   public void stop() {
     stopped = true;
   }
@@ -104,9 +104,9 @@ public final class Monitor implements NodeObserver {
   /** Why requests are to be refused without being tried, if they are. */
   public Optional<String> outage() {
     Readiness now = readiness();
-    return now == Readiness.READY || now == Readiness.STARTING
-        ? Optional.empty()
-        : Optional.of(now.text());
+    return now == Readiness.CUT_OFF || now == Readiness.NO_LEADER
+        ? Optional.of(now.text())
+        : Optional.empty();
   }
 
   /** The latest, which is empty just after the start. */

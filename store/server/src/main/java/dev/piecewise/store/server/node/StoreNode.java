@@ -25,6 +25,7 @@ import dev.piecewise.store.server.frontend.RespServer;
 import dev.piecewise.store.server.frontend.RespServerSettings;
 import dev.piecewise.store.server.monitor.Monitor;
 import dev.piecewise.store.server.monitor.NodeSampler;
+import dev.piecewise.store.server.monitor.Readiness;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessLocation;
 import dev.piecewise.store.server.witness.WitnessStore;
@@ -296,6 +297,14 @@ public final class StoreNode implements AutoCloseable {
       door = new RespServer(node, nodeWiring.coordinators(), settings, monitor);
     } catch (IOException failure) {
       throw cannotListen("clients", address, failure);
+    }
+  }
+
+  /** Answers what has begun, and hands its leads over. The process should then end. */
+  public void stopGracefully() throws InterruptedException {
+    if (monitor.readiness() != Readiness.STOPPED) {
+      monitor.stop();
+      GracefulStop.run(node, door);
     }
   }
 
