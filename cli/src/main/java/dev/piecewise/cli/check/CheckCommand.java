@@ -12,11 +12,15 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.aim.Edit;
+import dev.piecewise.checker.aim.Probes;
+import dev.piecewise.checker.cache.ClassPath;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.drift.OverApproximation;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.search.CheckRunner;
 import dev.piecewise.checker.search.TimeSlicedRunner;
+import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.cli.view.PlanPage;
 import dev.piecewise.store.admin.CommandLines;
 import dev.piecewise.store.admin.Exit;
@@ -31,12 +35,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,6 +58,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
 
   /** With this much for all threads together, the usual exhaustive searches finish early on. */
   private static final Duration LONG_TIME = Duration.ofHours(2);
+
+  /** With a larger share of partial samples, the time was too short for a verdict on all checks. */
+  private static final double MOST_PARTIAL = 1 / 3.0;
 
   @Parameters(
       paramLabel = "NAME",
@@ -148,6 +157,23 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       description = "Where passes are remembered. Default: ${DEFAULT-VALUE}.")
   private Path verdicts = Path.of(".piecewise", "verdicts");
 
+  /**
+   * Shows what no check reaches. It is off since counting slows every search, and nothing can be
+   * recalled. Turn it on after adding code or checks. See journal/step-rules.md.
+   */
+  @Option(
+      names = "--branches",
+      split = ",",
+      paramLabel = "PACKAGE",
+      description = "Run the checks anew, and list the branches of these packages that none takes.")
+  private Set<String> branches = Set.of();
+
+  /** Null unless all checks run against the clock. */
+  private Gate gate;
+
+  /** Null unless branches are counted. */
+  private Probes branchProbes;
+
   private volatile boolean calledOff;
   private final long startNanos = System.nanoTime();
   private final ObjectNode document = new ObjectMapper().createObjectNode();
@@ -164,6 +190,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       throw new Exit(Exit.BAD_INPUT, "--threads must be at least 1.");
     }
     try {
+      installProbes();
       Catalogue catalogue = watched(() -> new Catalogue(Suite.all()));
       List<Catalogue.Entry> selected =
           list && names.isEmpty() && !whole
@@ -187,6 +214,24 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       return code;
     } catch (CompositionError error) {
       throw new Exit(Exit.FAILED, error.getMessage());
+    }
+  }
+
+  private boolean isGate() {
+    return time != null && names.isEmpty() && !whole && !list && !slack;
+  }
+
+  private void installProbes() throws IOException {
+    if (!branches.isEmpty()) {
+      Edit everything = Edit.ofAll(ClassPath.ofThisProcess().entries(), branches);
+      if (everything.isEmpty()) {
+        throw new Exit(
+            Exit.BAD_INPUT, "there is no class in " + String.join(" or ", branches) + ".");
+      }
+      all = true;
+      branchProbes = Probes.install(everything);
+    } else if (isGate()) {
+      gate = new Gate(verdicts, !all, this::say);
     }
   }
 
@@ -277,10 +322,14 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         sound.orElse(List.of()).stream()
             .map(assumeGuaranteeRules -> assumeGuaranteeRules.describe(results))
             .toList();
+    List<String> partial =
+        results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
-            : sound.isPresent() && results.stream().allMatch(result -> result.verdict().passed())
+            : sound.isPresent()
+                    && partial.size() <= MOST_PARTIAL * results.size()
+                    && results.stream().allMatch(result -> result.verdict().passed())
                 ? Exit.HELD
                 : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
@@ -298,6 +347,12 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       verified.forEach(document.putArray("plans")::add);
       verified.forEach(argument -> say("\n" + argument));
     }
+    reportReach(selected, results, cachedVerdicts, code);
+    if (code != Exit.FAILED && !partial.isEmpty()) {
+      say(
+          "\nPartial, since the time ended before all their goals were reached: "
+              + Gate.some(partial));
+    }
     if (page != null) {
       PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
@@ -310,10 +365,38 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
             + " of "
             + results.size()
             + " checks held"
+            + (code == Exit.FAILED || partial.isEmpty()
+                ? ""
+                : "; " + partial.size() + " are only partial samples")
             + (remembered == 0
                 ? ""
                 : "; " + remembered + " were remembered (--all runs them again)"));
     return code;
+  }
+
+  private void reportReach(
+      List<Catalogue.Entry> selected,
+      List<Result> results,
+      CachedVerdicts cachedVerdicts,
+      int code) {
+    if (branchProbes != null) {
+      BranchReport.write(branchProbes, document.putArray("branches"), this::say);
+    }
+    List<Catalogue.Entry> ran =
+        IntStream.range(0, results.size())
+            .filter(at -> results.get(at).verdict() != Verdict.REMEMBERED)
+            .mapToObj(selected::get)
+            .toList();
+    if (isAimed() && code != Exit.FAILED && !ran.isEmpty()) {
+      gate.report(cachedVerdicts.classesOf(ran), document.putObject("edit"));
+    }
+    if (gate != null && code == Exit.HELD) {
+      gate.notePass();
+    }
+  }
+
+  private boolean isAimed() {
+    return gate != null && !gate.probes().all().isEmpty();
   }
 
   private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
@@ -349,9 +432,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   }
 
   private SearchEffort effortOf(List<Catalogue.Entry> sharing) {
-    return time == null
-        ? SearchEffort.asDeclared(seed)
-        : SearchEffort.timed(seed, time, threads, sharing.size());
+    if (time == null) {
+      return SearchEffort.asDeclared(seed);
+    }
+    SearchEffort effort = SearchEffort.timed(seed, time, threads, sharing.size());
+    return isGate() ? effort.inGate() : effort;
   }
 
   private List<Result> runAll(List<Catalogue.Entry> selected) {
@@ -364,15 +449,15 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
               progressDisplay.finish(
                   result.check().name(),
                   () -> {
-                    if (time == null || result.verdict() != Verdict.VIOLATED) {
+                    if (time == null
+                        || (result.verdict() != Verdict.VIOLATED && !isMerelyCalledOff(result))) {
                       say(result.report());
                     }
                   });
       if (time == null) {
         return CheckRunner.run(items, threads, tell);
       }
-      results =
-          new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind).run(tell);
+      results = runnerOf(items).run(tell);
     }
     noteCost();
     // Violations come last, where they are seen.
@@ -380,6 +465,25 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         .filter(result -> result.verdict() == Verdict.VIOLATED)
         .forEach(result -> say(result.report()));
     return results;
+  }
+
+  private boolean isMerelyCalledOff(Result result) {
+    return calledOff
+        && result.trace().isEmpty()
+        && !SearchInconclusive.raisesAlarm(result.summary());
+  }
+
+  private TimeSlicedRunner runnerOf(List<TimeSlicedRunner.Item> items) {
+    var runner = new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind);
+    if (isGate()) {
+      runner.allowPartialSamples();
+    }
+    if (isAimed()) {
+      runner.aimAt(gate.probes());
+    } else if (branchProbes != null) {
+      runner.count(branchProbes);
+    }
+    return runner;
   }
 
   private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
@@ -419,6 +523,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         .put("trace", result.trace().map(file -> file.toAbsolutePath().toString()).orElse(null))
         .put("violation", result.violation().map(Violation::headline).orElse(null))
         .put("steps", result.steps())
+        .put("partial", result.isPartial())
         .put("stored_bytes", result.storedBytes())
         .put("covered", result.summary());
   }

@@ -1,6 +1,8 @@
 package dev.piecewise.store.server.connection.model;
 
 import dev.piecewise.checker.Piece;
+import dev.piecewise.checker.rules.Draw;
+import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
@@ -27,7 +29,15 @@ public final class ConnectionPieces {
                     self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), settings),
             SocketProtocol.CONNECTION,
             Store.CLIENT)
+        .drawnAs(draw -> drawn(draw, settings))
         .start(beside(coordinators, SocketProtocol.CONNECTION).toArray(Ref<?>[]::new));
+  }
+
+  private static Blueprint drawn(Draw draw, ConnectionSettings declared) {
+    ConnectionSettings mixed = draw.mixOf(List.of(declared, ConnectionSettings.STANDARD));
+    return new Blueprint(
+        List.of(SocketProtocol.CONNECTION, Store.CLIENT),
+        self -> new Connection(self.as(SocketProtocol.SOCKET), self.as(Store.COORDINATOR), mixed));
   }
 
   public static Piece model(
