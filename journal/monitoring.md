@@ -38,3 +38,14 @@ The account is a last word of the command, and not a seventh field, since client
 A local node's HTTP at `port + 1000 + K` would collide with a cluster 1,000 ports up. At its peer's host, a filter that cuts the node off would hide `/ready` too. So it takes the client's port on `127.0.0.80`.
 
 The server is the JDK's, which needs no jar and answers while the event loops are stuck. Prometheus's library writes the scrape, and is loaded only for the first. The counters are `LongAdder`s, which `INFO` reads too.
+
+## What it costs
+
+`bench --rate 10000 --warm-up 30s --time 20s` on 32 quiet cores, alternating, with nobody scraping. Microseconds of CPU for a commit:
+
+| Before | After |
+|---|---|
+| 1,899, 1,910, 1,855 | 1,953, 1,759 (with 4.3 cores stolen), 1,906 |
+
+Without the disturbed run that is 2.2% more, which is about the spread between runs. In a profile of one node of three, with 64 shards at 1,000 a second, counting and timing requests had 1.4% of the Java samples, and the periodic look 1.6%.
+The look's own thread used 0.6% of the process's CPU. Its cost does not grow with the load, but that of counting does, so its share will rise as commits get cheaper.
