@@ -1,0 +1,142 @@
+package dev.piecewise.store.coordinator;
+
+import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.Require;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * So many permits, and the requests that wait for them. Clients take turns, so one that asks for
+ * much delays mostly itself.
+ *
+ * <p>Its size is fixed in time, since machines differ tenfold in speed: each timely vote adds half
+ * a permit if they are wanted, and each late one takes half away. Unused permits lapse, so that the
+ * backlog after a stall does not all begin at once.
+ */
+final class AdmissionWindow {
+  static final int NO_SHARD = -1;
+
+  /** The shard that it is for, or {@link #NO_SHARD}. */
+  final int shard;
+
+  /** The next client to be served is first, and so is the oldest request of each. */
+  private final SequencedMap<Ref<?>, Deque<OpenRequest>> waiting = new LinkedHashMap<>();
+
+  private final int least;
+  private final int idle;
+  private int halfPermits;
+  private int inUse;
+
+  // These count from when the queue was last empty.
+  private int ticks;
+  private int servedAtTick;
+  private int movingSinceTick;
+
+  /** Late votes leave it {@code least} permits, and disuse leaves it {@code idle}. */
+  AdmissionWindow(int shard, int least, int idle) {
+    this.shard = shard;
+    this.least = least;
+    this.idle = idle;
+    halfPermits = 2 * idle;
+  }
+
+  boolean isForAShard() {
+    return shard != NO_SHARD;
+  }
+
+  boolean isNarrowest() {
+    return halfPermits == 2 * least;
+  }
+
+  boolean hasRoom() {
+    return 2 * inUse < halfPermits;
+  }
+
+  boolean isIdle() {
+    return inUse == 0 && isEmpty();
+  }
+
+  void acquire() {
+    inUse++;
+  }
+
+  void release() {
+    Require.that(inUse > 0, "a permit is released once");
+    inUse--;
+  }
+
+  void noteVote(boolean isTimely, int most) {
+    if (!isTimely || (8 * inUse < halfPermits && halfPermits > 2 * idle)) {
+      halfPermits--;
+    } else if (4 * inUse >= halfPermits) {
+      halfPermits++;
+    }
+    halfPermits = Math.max(2 * least, Math.min(halfPermits, 2 * most));
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  Set<Ref<?>> waitingClients() {
+    return waiting.keySet();
+  }
+
+  void add(OpenRequest open) {
+    if (isEmpty()) {
+      ticks = 0;
+      servedAtTick = -1;
+      movingSinceTick = 0;
+    }
+    open.queuedAtTick = ticks;
+    waiting.computeIfAbsent(open.request.client(), _ -> new ArrayDeque<>(4)).add(open);
+  }
+
+  OpenRequest next() {
+    Map.Entry<Ref<?>, Deque<OpenRequest>> first = waiting.firstEntry();
+    OpenRequest open = first.getValue().removeFirst();
+    if (first.getValue().isEmpty()) {
+      waiting.remove(first.getKey());
+    } else {
+      waiting.putLast(first.getKey(), first.getValue());
+    }
+    servedAtTick = ticks;
+    return open;
+  }
+
+  /** Hands over each client's oldest requests, for as long as they meet a condition. */
+  void removeOldestIf(Predicate<OpenRequest> condition, Consumer<OpenRequest> taker) {
+    for (Deque<OpenRequest> requests : waiting.values()) {
+      while (!requests.isEmpty() && condition.test(requests.getFirst())) {
+        taker.accept(requests.removeFirst());
+      }
+    }
+    waiting.values().removeIf(Deque::isEmpty);
+  }
+
+  /** Only a window with a queue needs ticks. */
+  void tick() {
+    if (servedAtTick != ticks++) {
+      movingSinceTick = ticks;
+    }
+  }
+
+  int ticksWaitedBy(OpenRequest open) {
+    return ticks - open.queuedAtTick;
+  }
+
+  int ticksSinceServed() {
+    return ticks - servedAtTick;
+  }
+
+  /** For how long the queue has kept moving, and has not drained. */
+  int backlogTicks() {
+    return ticks - movingSinceTick;
+  }
+}
