@@ -30,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Numbers the probes of one class, in the order of its instructions, and writes their calls. Like
@@ -45,11 +44,11 @@ final class ProbeInserter {
   private final String file;
   private final Set<Integer> lines;
   private final int first;
-private final byte[] probed;
+  private final byte[] probed;
   private final List<Probe> probes = new ArrayList<>();
 
   /** Takes the number of its first probe. */
-ProbeInserter(ClassModel model, Set<Integer> lines, int first) {
+  ProbeInserter(ClassModel model, Set<Integer> lines, int first) {
     type = model.thisClass().asInternalName();
     file =
         model
@@ -58,16 +57,16 @@ ProbeInserter(ClassModel model, Set<Integer> lines, int first) {
             .orElse(type);
     this.lines = lines;
     this.first = first;
-probed = MethodEdit.apply(model, this::editOf);
-}
+    probed = MethodEdit.apply(model, this::editOf);
+  }
 
-List<Probe> probes() {
-return probes;
-}
+  List<Probe> probes() {
+    return probes;
+  }
 
-byte[] classFile() {
-return probed;
-}
+  byte[] classFile() {
+    return probed;
+  }
 
   /** Initializers run outside any search. What the compiler has added has no line of its own. */
   private MethodEdit editOf(MethodModel method) {

@@ -14,20 +14,22 @@ import java.util.stream.Stream;
 public record Draw(int number) {
   private record Shape(List<Method> accessors, Constructor<?> constructor) {}
 
-private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
-  @Override
-  protected Shape computeValue(Class<?> type) {
-    List<Method> accessors = Stream.of(type.getRecordComponents()).map(RecordComponent::getAccessor).toList();
-    Class<?>[] types = accessors.stream().map(Method::getReturnType).toArray(Class<?>[]::new);
-    try {
-      return new Shape(accessors, type.getDeclaredConstructor(types));
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("a record has a canonical constructor", e);
-    }
-  }
-};
+  private static final ClassValue<Shape> SHAPES =
+      new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+          List<Method> accessors =
+              Stream.of(type.getRecordComponents()).map(RecordComponent::getAccessor).toList();
+          Class<?>[] types = accessors.stream().map(Method::getReturnType).toArray(Class<?>[]::new);
+          try {
+            return new Shape(accessors, type.getDeclaredConstructor(types));
+          } catch (NoSuchMethodException e) {
+            throw new LinkageError("a record has a canonical constructor", e);
+          }
+        }
+      };
 
-/** One of the values that a setting may have. */
+  /** One of the values that a setting may have. */
   public <T> T oneOf(String setting, List<T> values) {
     long mixed = (number * 0x9E3779B97F4A7C15L + setting.hashCode()) * 0xBF58476D1CE4E5B9L;
     mixed = (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
@@ -61,7 +63,6 @@ private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
       }
       values.add(mix(path + "." + accessor.getName(), offered));
     }
-    return shape.constructor()
-        .newInstance(values.toArray());
+    return shape.constructor().newInstance(values.toArray());
   }
 }

@@ -1,7 +1,5 @@
 package dev.piecewise.checker.step;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import static dev.piecewise.checker.step.StepInput.kindOf;
 
 import dev.piecewise.checker.Violation;
@@ -15,10 +13,11 @@ import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Spontaneous;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** One run of one handler. Both kinds of search go through here, so they agree on what it does. */
 public final class HandlerRun implements ModelContext, Disk, WatchedCall {
@@ -67,13 +66,23 @@ public final class HandlerRun implements ModelContext, Disk, WatchedCall {
       AddressOwner home,
       MachineState machineState,
       StepInput stepInput,
-      Choices choices, boolean audited) {
-return run(closedSystem, home, machineState, stepInput, choices, audited, null);
-}
+      Choices choices,
+      boolean audited) {
+    return run(closedSystem, home, machineState, stepInput, choices, audited, null);
+  }
 
-/** The same, given what the machine {@linkplain MachineState#offers offers}, unless that is null. */
-public static HandlerEffects run(ClosedSystem closedSystem, AddressOwner home, MachineState machineState, StepInput stepInput, Choices choices, boolean audited, Map<StepInput.Act, Consumer<ModelContext>> offers) {
-var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
+  /**
+   * The same, given what the machine {@linkplain MachineState#offers offers}, unless that is null.
+   */
+  public static HandlerEffects run(
+      ClosedSystem closedSystem,
+      AddressOwner home,
+      MachineState machineState,
+      StepInput stepInput,
+      Choices choices,
+      boolean audited,
+      Map<StepInput.Act, Consumer<ModelContext>> offers) {
+    var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, choices, audited);
     SearchWorker.enter(handlerRun);
     NondeterminismDetector.begin(null);
     Throwable thrown = null;
@@ -122,9 +131,7 @@ var handlerRun = new HandlerRun(closedSystem, home, machineState, stepInput, cho
       }
       case StepInput.Synced _ -> remind(machineState.storage().finishSync());
       case StepInput.Act act ->
-          (offers != null ? offers : machineState.offers(closedSystem, home))
-              .get(act)
-              .accept(this);
+          (offers != null ? offers : machineState.offers(closedSystem, home)).get(act).accept(this);
       case StepInput.BackUp _ -> machineState.storage().backUp();
       case StepInput.Lose _, StepInput.CrashNode _, StepInput.DrawSettings _ ->
           throw new AssertionError(stepInput + " runs no handler");

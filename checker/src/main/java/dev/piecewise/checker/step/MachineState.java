@@ -1,8 +1,5 @@
 package dev.piecewise.checker.step;
 
-import dev.piecewise.machine.ModelContext;
-import java.util.function.Consumer;
-import java.util.Set;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.Violation.Kind;
 import dev.piecewise.checker.module.PrimitivePiece;
@@ -14,12 +11,15 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.SharedModel;
 import dev.piecewise.machine.Spontaneous;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -197,16 +197,20 @@ public final class MachineState {
 
   /** The steps that need no message. */
   public List<StepInput> ownInputs(ClosedSystem closedSystem, AddressOwner home) {
-  return ownInputs(closedSystem, home, offers(closedSystem, home).keySet());
-}
+    return ownInputs(closedSystem, home, offers(closedSystem, home).keySet());
+  }
 
-/** The spontaneous steps of its machine. They hold until that next changes. */
-public Map<StepInput.Act, Consumer<ModelContext>> offers(ClosedSystem closedSystem, AddressOwner home) {
-  return !awaitsStart && machine instanceof Spontaneous model ? ActionCollector.of(model, home.address(), closedSystem.nameOf(home.part())) : Map.of();
-}
+  /** The spontaneous steps of its machine. They hold until that next changes. */
+  public Map<StepInput.Act, Consumer<ModelContext>> offers(
+      ClosedSystem closedSystem, AddressOwner home) {
+    return !awaitsStart && machine instanceof Spontaneous model
+        ? ActionCollector.of(model, home.address(), closedSystem.nameOf(home.part()))
+        : Map.of();
+  }
 
-/** The steps that need no message, given its {@link #offers}. */
-public List<StepInput> ownInputs(ClosedSystem closedSystem, AddressOwner home, Set<StepInput.Act> offered) {
+  /** The steps that need no message, given its {@link #offers}. */
+  public List<StepInput> ownInputs(
+      ClosedSystem closedSystem, AddressOwner home, Set<StepInput.Act> offered) {
     Ref<?> address = home.address();
     var inputs = new ArrayList<StepInput>();
     Faults faults = closedSystem.check.faults();

@@ -134,9 +134,9 @@ final class ClassLayout {
   final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
 
   /** Null until it is asked for. */
-private volatile FieldReader reader;
+  private volatile FieldReader reader;
 
-private final Constructor<?> constructor;
+  private final Constructor<?> constructor;
   private final ObjectInstantiator<?> instantiator;
 
   static ClassLayout of(Object object) {
@@ -238,14 +238,14 @@ private final Constructor<?> constructor;
   }
 
   /** For a class that is read at every step. It takes longer to make than a few reads do. */
-FieldReader reader() {
-  if (reader == null) {
-    reader = FieldReader.generate(type, fields).orElse(this::get);
+  FieldReader reader() {
+    if (reader == null) {
+      reader = FieldReader.generate(type, fields).orElse(this::get);
+    }
+    return reader;
   }
-  return reader;
-}
 
-Object get(Object object, int field) {
+  Object get(Object object, int field) {
     try {
       return fields[field].get(object);
     } catch (IllegalAccessException e) {

@@ -30,7 +30,8 @@ public interface FieldReader {
     try {
       Class<?> reader =
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .defineHiddenClass(classFileOf(type, fields), true, MethodHandles.Lookup.ClassOption.NESTMATE)
+              .defineHiddenClass(
+                  classFileOf(type, fields), true, MethodHandles.Lookup.ClassOption.NESTMATE)
               .lookupClass();
       return Optional.of((FieldReader) reader.getConstructor().newInstance());
     } catch (ReflectiveOperationException _) {
@@ -49,7 +50,8 @@ public interface FieldReader {
                         INIT_NAME,
                         MTD_void,
                         ClassFile.ACC_PUBLIC,
-                        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                        code ->
+                            code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
                     .withMethodBody(
                         "get",
                         MethodTypeDesc.of(CD_Object, CD_Object, CD_int),
@@ -59,12 +61,17 @@ public interface FieldReader {
 
   private static void writeGet(CodeBuilder code, ClassDesc owner, Field[] fields) {
     List<SwitchCase> cases =
-        IntStream.range(0, fields.length).mapToObj(at -> SwitchCase.of(at, code.newLabel())).toList();
+        IntStream.range(0, fields.length)
+            .mapToObj(at -> SwitchCase.of(at, code.newLabel()))
+            .toList();
     code.iload(2).tableswitch(cases.getFirst().target(), cases);
     for (SwitchCase each : cases) {
       Field field = fields[each.caseValue()];
       ClassDesc held = descOf(field.getType());
-      code.labelBinding(each.target()).aload(1).checkcast(owner).getfield(owner, field.getName(), held);
+      code.labelBinding(each.target())
+          .aload(1)
+          .checkcast(owner)
+          .getfield(owner, field.getName(), held);
       if (held.isPrimitive()) {
         ClassDesc box = descOf(MethodType.methodType(field.getType()).wrap().returnType());
         code.invokestatic(box, "valueOf", MethodTypeDesc.of(box, held));

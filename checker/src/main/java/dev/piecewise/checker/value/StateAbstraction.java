@@ -65,12 +65,9 @@ public final class StateAbstraction {
   private long fields(
       Object object, ClassLayout classLayout, int place, int depth, boolean single) {
     long hash = 5;
-FieldReader reader = classLayout.reader();
+    FieldReader reader = classLayout.reader();
     for (int field = 0; field < classLayout.fields.length; field++) {
-      hash =
-          mix(
-              hash,
-              trace(reader.get(object, field), 31 * place + field + 1, depth + 1, single));
+      hash = mix(hash, trace(reader.get(object, field), 31 * place + field + 1, depth + 1, single));
     }
     return hash;
   }

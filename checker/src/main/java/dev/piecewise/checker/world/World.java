@@ -1,7 +1,5 @@
 package dev.piecewise.checker.world;
 
-import dev.piecewise.machine.ModelContext;
-import java.util.function.Consumer;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Faults;
@@ -29,6 +27,7 @@ import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,7 +56,7 @@ public final class World extends StateView {
     MachineState machineState;
     final List<EnabledStep> own = new ArrayList<>();
     Map<StepInput.Act, Consumer<ModelContext>> offers;
-int lastQuestion;
+    int lastQuestion;
 
     /** Those of the running machine. Null until its first step. */
     List<StepRules> rules;
@@ -416,7 +416,13 @@ int lastQuestion;
     } else {
       handlerEffects =
           HandlerRun.run(
-              closedSystem, resident.home, resident.machineState, stepInput, choices, false, resident.offers);
+              closedSystem,
+              resident.home,
+              resident.machineState,
+              stepInput,
+              choices,
+              false,
+              resident.offers);
     }
     InFlightMessage asked = handlerEffects.lastRemote();
     if (asked != null) {
@@ -512,8 +518,9 @@ int lastQuestion;
           (MachineState) resident.machineState.freeze(closedSystem, resident.home).thaw();
     }
     resident.own.clear();
-resident.offers = resident.machineState.offers(closedSystem, resident.home);
-    for (StepInput stepInput : resident.machineState.ownInputs(closedSystem, resident.home, resident.offers.keySet())) {
+    resident.offers = resident.machineState.offers(closedSystem, resident.home);
+    for (StepInput stepInput :
+        resident.machineState.ownInputs(closedSystem, resident.home, resident.offers.keySet())) {
       resident.own.add(
           new EnabledStep(
               stepInput, resident.home, resident.home.address().node(), resident.home.part()));

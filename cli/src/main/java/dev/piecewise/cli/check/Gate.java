@@ -53,30 +53,29 @@ final class Gate {
   }
 
   private Probes probeEdit(boolean recalls) {
-try {
-return Probes.install(findEdit(recalls));
-} catch (IOException | IllegalArgumentException failure) {
-say.accept("All checks get even shares, since the edit cannot be followed: " + failure);
-return Probes.install(Edit.NONE);
-}
-}
+    try {
+      return Probes.install(findEdit(recalls));
+    } catch (IOException | IllegalArgumentException failure) {
+      say.accept("All checks get even shares, since the edit cannot be followed: " + failure);
+      return Probes.install(Edit.NONE);
+    }
+  }
 
-/** The launcher and {@code plant} put edited classes in a folder before the last build's. */
+  /** The launcher and {@code plant} put edited classes in a folder before the last build's. */
   private Edit findEdit(boolean recalls) throws IOException {
-      ClassFiles now = ClassFiles.of(classPath, project);
-      ClassFiles built = ClassFiles.of(classPath.subList(1, classPath.size()), project);
-      boolean overlaid =
-          now.byName().entrySet().stream()
-              .filter(it -> it.getValue().place().equals(classPath.getFirst()))
-              .anyMatch(it -> built.byName().containsKey(it.getKey()));
-      return Stream.of(
-              overlaid ? Edit.between(built, now) : Edit.NONE,
-              recalls ? baselines.editLeadingTo(now) : Edit.NONE)
-          .map(edit -> edit.without(Check.class.getPackageName()))
-          .filter(edit -> !edit.isEmpty())
-          .min(Comparator.comparingInt(edit -> edit.classes().size()))
-          .orElse(Edit.NONE);
-    
+    ClassFiles now = ClassFiles.of(classPath, project);
+    ClassFiles built = ClassFiles.of(classPath.subList(1, classPath.size()), project);
+    boolean overlaid =
+        now.byName().entrySet().stream()
+            .filter(it -> it.getValue().place().equals(classPath.getFirst()))
+            .anyMatch(it -> built.byName().containsKey(it.getKey()));
+    return Stream.of(
+            overlaid ? Edit.between(built, now) : Edit.NONE,
+            recalls ? baselines.editLeadingTo(now) : Edit.NONE)
+        .map(edit -> edit.without(Check.class.getPackageName()))
+        .filter(edit -> !edit.isEmpty())
+        .min(Comparator.comparingInt(edit -> edit.classes().size()))
+        .orElse(Edit.NONE);
   }
 
   void notePass() {

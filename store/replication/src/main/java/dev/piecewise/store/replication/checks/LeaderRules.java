@@ -112,11 +112,16 @@ final class LeaderRules {
   }
 
   private void requireEarned(Transition step, IncarnationRecord cleared, ReplicaStatus leader) {
-  Answers said = answersOf(cleared.node());
-  step.require(said.incarnation() == cleared.incarnation() && Math.min(said.matched(), leader.commitIndex()) >= cleared.epoch(), "a suspect is cleared only once it holds its registration, and that has committed", cleared, said);
-}
+    Answers said = answersOf(cleared.node());
+    step.require(
+        said.incarnation() == cleared.incarnation()
+            && Math.min(said.matched(), leader.commitIndex()) >= cleared.epoch(),
+        "a suspect is cleared only once it holds its registration, and that has committed",
+        cleared,
+        said);
+  }
 
-private void checkMembers(Transition step, Membership then, ReplicaStatus status) {
+  private void checkMembers(Transition step, Membership then, ReplicaStatus status) {
     Membership now = status.members();
     if (areSame(now.voters(), then.voters()) && areSame(now.outgoing(), then.outgoing())) {
       return;
@@ -155,7 +160,7 @@ private void checkMembers(Transition step, Membership then, ReplicaStatus status
             append.commit() <= now.commitIndex() && append.forgettable() <= now.commitIndex(),
             "a leader announces only what has committed",
             append);
-append.cleared().ifPresent(it -> requireEarned(step, it, now));
+        append.cleared().ifPresent(it -> requireEarned(step, it, now));
       }
       case Log.BecameLeader _ ->
           step.require(

@@ -55,7 +55,7 @@ final class ReplicaRules implements StepRules {
     noteInput(step, after);
     if (before != null && !before.status().forcing() && !after.status().forcing()) {
       checkTerm(step, after);
-checkLateInput(step, after);
+      checkLateInput(step, after);
       election.check(step, before, after);
       checkRole(step, after);
       checkLog(step, after.status());
@@ -95,17 +95,22 @@ checkLateInput(step, after);
   }
 
   private void checkLateInput(Transition step, Standing after) {
-  long term = switch (step.received()) {
-    case Raft.Reply it -> it.term();
-    case Raft.Vote it -> it.term();
-    case Raft.PreVote it -> it.term();
-    case Raft.TimeoutNow it -> it.term();
-    case null, default -> before.term();
-  };
-  step.require(term >= before.term() || (step.sent(Raft.Message.class).isEmpty() && after.last().equals(before.last())), "an answer or an order from an earlier term has no effect", step.received());
-}
+    long term =
+        switch (step.received()) {
+          case Raft.Reply it -> it.term();
+          case Raft.Vote it -> it.term();
+          case Raft.PreVote it -> it.term();
+          case Raft.TimeoutNow it -> it.term();
+          case null, default -> before.term();
+        };
+    step.require(
+        term >= before.term()
+            || (step.sent(Raft.Message.class).isEmpty() && after.last().equals(before.last())),
+        "an answer or an order from an earlier term has no effect",
+        step.received());
+  }
 
-private void checkRole(Transition step, Standing after) {
+  private void checkRole(Transition step, Standing after) {
     if (after.status().elected() && leader == null) {
       leader = new LeaderRules(after.last().index());
     }
