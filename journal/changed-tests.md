@@ -882,8 +882,22 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | `DefaultSettingsTest.norDoesAPipelineOfIoredis` | After `SIGSTOP`, its script waits until every thread of the node has stopped | The assertions and times are the same. On three crowded cores the old script failed in 4 runs of 25: the node took the `SET` before it stopped, and rightly answered `OK` or `-INDOUBT`. The key was right each time. The new one failed in none of 22 |
 
+# For shedding by copies
+
+[A client that never resends is now slowed and not refused](windows.md#what-it-costs), so the clients that these tests expect to be refused now send a copy after 100 ms. No limit or rate has changed.
+
+| Test | Change | How strict it is |
+|---|---|---|
+| In `OverloadTest`: `atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed`, `aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut`, `itIsTheGreedyClientThatIsRefusedAndNotTheModestOne` and `norIsTheModestOneRefused…` | The overloading stream `timesOut` | The copies add work, and count as neither served nor refused. The tests no longer demand early refusals for a client that never resends, and failed without this change. `aLoaderThatSendsFasterThanItIsServedIsNotRefused` demands the opposite |
 # Loops that own their links
 
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `RemoteLinkTest.aCongestedNodeDropsRemoteMessagesAndRecovers` | The machine that is stuck runs on the second loop. The test waits for the congestion to end, and then demands that a message arrives | A stuck loop no longer reads its own link, so the sender's limit acts there, which two other tests cover. The receiver's limit needs another loop to read. A local message now overtakes a backlog from peers, so it no longer shows that the backlog is gone |
+
+# Reads by versions
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
+| The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |

@@ -68,7 +68,7 @@ final class RequestScheduler {
 
   void admit(OpenRequest open, Context context) {
     CommandHandler commandHandler = CommandHandler.of(open.request.command(), coordinatorSettings);
-    if (admission.clientsResend()) {
+    if (open.request.command() instanceof Command.RunOnce && admission.spendLookUp()) {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
     }
@@ -126,7 +126,8 @@ final class RequestScheduler {
     context.observe(runningRequest.open.request, Wait.SHARDS);
     attemptIdGenerator.used(attemptId);
     runningRequest.shardRound = shardRound;
-    runningRequest.askedAtMillis = admission.nowMillis(context);
+    runningRequest.resultBytes = shardRound.resultBytes();
+    resultBytes += runningRequest.resultBytes;
     runningRequest.roundTicks = 0;
     runningRequest.withdrawn = false;
     runningRequest.spansRecovery = false;
@@ -179,18 +180,16 @@ final class RequestScheduler {
    * After a refusal, or a look for a twin that finds none, the shard's real work is still to come.
    */
   private void tellAdmission(RunningRequest runningRequest, Shard.Voted voted, Context context) {
+    LeaderLocator voter = routingTable.of(voted.slot());
+    routingTable.responsive.heard(voter.leaderNode());
     if (voted.vote() instanceof Vote.Known
         && runningRequest.open.request.command() instanceof Command.RunOnce) {
-      admission.metResend();
+      context.mark("met a copy");
+      admission.metCopy(runningRequest.open);
     }
     if (voted.vote() instanceof Vote.Known
         || (!(voted.vote() instanceof Vote.Refused) && !runningRequest.commandHandler.isWary())) {
-      admission.voted(
-          runningRequest.open,
-          voted.slot(),
-          runningRequest.askedAtMillis,
-          runningRequest.shardRound instanceof CommitRound,
-          context);
+      admission.voted(runningRequest.open, voter.shard(), runningRequest.roundTicks);
     }
   }
 
@@ -228,9 +227,7 @@ final class RequestScheduler {
       context.mark("checked the quorums of a batch");
       runningRequest.quorumChecked = true;
       start(runningRequest, context);
-    } else if (runningRequest.spansRecovery
-        && shardRound instanceof CommitRound round
-        && round.onlyReadsAcrossShards()) {
+    } else if (runningRequest.spansRecovery && shardRound.onlyReadsAcrossShards()) {
       context.mark("read again after a shard's recovery");
       start(runningRequest, context);
     } else {
@@ -282,11 +279,11 @@ final class RequestScheduler {
   private void tick(RunningRequest runningRequest, Context context) {
     runningRequest.ticks++;
     runningRequest.roundTicks++;
-    if (runningRequest.roundTicks >= SLOW_READ_TICKS) {
+    if (runningRequest.roundTicks >= SLOW_READ_TICKS + 2 * admission.delayTicks()) {
       admission.releaseIfRead(runningRequest.open);
     }
     if (!runningRequest.answered
-        && admission.isPastDeadline(runningRequest.open, runningRequest.ticks)) {
+        && admission.holdsUpAShedClient(runningRequest.open, runningRequest.ticks)) {
       answerEarly(runningRequest, context);
     }
 
@@ -371,7 +368,6 @@ final class RequestScheduler {
       for (ShardRound.Call call : callsToRepeat(runningRequest, context)) {
         LeaderLocator leaderLocator = routingTable.of(call.slot());
         if (leaderLocator.shard() == shard) {
-          runningRequest.askedAtMillis = admission.nowMillis(context);
           send(call, context);
         }
       }

@@ -101,6 +101,8 @@ final class CoordinatorRules implements StepRules {
           switch (message) {
             case Shard.Prepare it -> checkPart(step, it.attempt(), it.slots(), it.part(), false);
             case Shard.Read it -> checkRead(step, it);
+            case Shard.JointRead it ->
+                checkPart(step, it.read().attempt(), it.slots(), it.read().part(), true);
             case Shard.Expire it -> checkRead(step, it.lookup());
             case Shard.Decide it -> checkDecision(step, it);
             case Store.Reply it -> checkReply(step, open.remove(new Tag(to, it.tag())), it);
@@ -202,7 +204,8 @@ final class CoordinatorRules implements StepRules {
     switch (reply.answer()) {
       case CommandResult.Committed _ ->
           step.require(
-              since.stream().anyMatch(it -> shows(it, work, RecordedOutcome.COMMITTED)),
+              since.stream().anyMatch(it -> shows(it, work, RecordedOutcome.COMMITTED))
+                  || since.stream().filter(it -> isPassOf(it, work)).count() >= 2,
               "a commit is answered only after a yes from every part, or from the id's record",
               work);
       case CommandResult.Declined declined ->
@@ -216,6 +219,15 @@ final class CoordinatorRules implements StepRules {
       }
       default -> {}
     }
+  }
+
+  /** Whether some work only reads, and an attempt has heard the versions of all its keys. */
+  private static boolean isPassOf(Attempt attempt, Work work) {
+    List<Op> asked = attempt.parts.values().stream().flatMap(it -> it.ops().stream()).toList();
+    return attempt.isRead
+        && !work.mayWrite()
+        && attempt.count(Vote.Yes.class) == attempt.slots.size()
+        && work.opsByKey().stream().allMatch(op -> asked.contains(new Op.Version(op.key())));
   }
 
   /** Whether the votes on an attempt show that some work has committed, or was declined. */

@@ -5,6 +5,7 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.Connection;
@@ -21,9 +22,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** Serves the Redis protocol on one node, with a {@link Connection} machine for each client. */
 public final class RespServer implements AutoCloseable {
@@ -123,6 +125,23 @@ public final class RespServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /**
+   * Takes no more clients or requests, and completes once all that were taken have been answered.
+   * What a client has sent beyond those has no effect.
+   */
+  public CompletableFuture<Void> drain() {
+    clientRegistry.stopAdmitting();
+    var _ = listener.close();
+    var all = new ArrayList<CompletableFuture<Void>>();
+    for (Channel client : clientRegistry.all()) {
+      var answered = new CompletableFuture<Void>();
+      client.closeFuture().addListener(_ -> answered.complete(null));
+      client.pipeline().fireUserEventTriggered(new ClientSocket.Drain(answered));
+      all.add(answered);
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
+  }
+
   /** Closes every client too. Call it before the node is closed. */
   @Override
   public void close() {
@@ -168,20 +187,16 @@ public final class RespServer implements AutoCloseable {
               node.stop(socket, () -> clientRegistry.release(client));
             });
 
-    IntSupplier mostUnanswered =
+    Supplier<ClientShare> share =
         () ->
             node.inspectNow(coordinator, Coordinator.class)
-                .map(it -> it.mostUnansweredFor(asker))
-                .orElse(Integer.MAX_VALUE);
+                .map(it -> it.shareOf(asker))
+                .orElse(ClientShare.UNLIMITED);
     client
         .pipeline()
         .addLast(
             new ClientSocket(
-                client,
-                clientSession,
-                shared,
-                mostUnanswered,
-                input -> node.send(connection, input)));
+                client, clientSession, shared, share, input -> node.send(connection, input)));
   }
 
   private void overflow(Channel client) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.server.frontend;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -26,7 +27,7 @@ class SheddingTest {
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Call> passedOn = new ArrayList<>();
-  private int advice = 2;
+  private ClientShare advice = new ClientShare(2, true);
 
   @BeforeEach
   void connect() {
@@ -82,13 +83,25 @@ class SheddingTest {
 
   @Test
   void withoutAdviceALongPipelineIsSlowedAndNotRefused() {
-    advice = Integer.MAX_VALUE;
+    advice = ClientShare.UNLIMITED;
     send(TXN.repeat(5_000));
     assertThat(passedOn).hasSize(5_000);
     assertThat(channel.config().isAutoRead()).isFalse();
     passedOn.forEach(_ -> answer("done"));
     assertThat(replies()).hasSize(5_000).containsOnly("+done");
     assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aClientThatIsNotShedIsLeftUnreadBeyondItsShare() {
+    advice = new ClientShare(2, false);
+    send(TXN.repeat(3));
+    assertThat(passedOn).hasSize(3);
+    answer("first");
+    assertThat(channel.config().isAutoRead()).isFalse();
+    answer("second");
+    assertThat(channel.config().isAutoRead()).isTrue();
+    assertThat(replies()).containsExactly("+first", "+second");
   }
 
   private void pass(SocketProtocol.Input input) {
