@@ -133,6 +133,9 @@ final class ClassLayout {
    */
   final Set<Integer> keepingStandIns = ConcurrentHashMap.newKeySet();
 
+  /** Null until it is asked for. */
+  private volatile FieldReader reader;
+
   private final Constructor<?> constructor;
   private final ObjectInstantiator<?> instantiator;
 
@@ -232,6 +235,14 @@ final class ClassLayout {
       case OBJECT -> Stream.of(fields).anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
       default -> true;
     };
+  }
+
+  /** For a class that is read at every step. It takes longer to make than a few reads do. */
+  FieldReader reader() {
+    if (reader == null) {
+      reader = FieldReader.generate(type, fields).orElse(this::get);
+    }
+    return reader;
   }
 
   Object get(Object object, int field) {

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.ParsedRequest;
@@ -28,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
+
+  /** A refused request soon comes back, so this bounds how often a backlog goes round. */
+  private static final long REST_AFTER_REFUSING_NANOS = 30_000_000;
 
   /** After so much of what was kept, the other clients of this thread get a turn. */
   private static final int PARSED_IN_A_TURN_BYTES = 256 << 10;
@@ -78,22 +82,25 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<SocketProtocol.Output> outputs) {}
 
+  /**
+   * As an event in the pipeline: take no more requests, and hang up once the others are answered.
+   */
+  record Drain(CompletableFuture<Void> answered) {}
+
   /** The weight of the replies that wait in the connection, as an event in the pipeline. */
   record HeldReplies(long bytes) {}
-
-  private static final ThreadLocal<RefusalBudget> BUDGET =
-      ThreadLocal.withInitial(RefusalBudget::new);
 
   private final Channel channel;
   private final ClientSession clientSession;
   private final Shared shared;
   private final Consumer<SocketProtocol.Input> connection;
+  private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final RequestBacklog requestBacklog = new RequestBacklog();
   private final UnparsedInput unparsedInput = new UnparsedInput();
 
-  private final UnansweredLimit limit;
+  private final Supplier<ClientShare> share;
 
   private boolean inputEnded;
   private boolean saidGoodbye;
@@ -101,6 +108,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+  private boolean hasRefused;
   private long heldReplyBytes;
   private long unsentBytes;
   private long reportedBytes;
@@ -117,9 +125,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       Channel channel,
       ClientSession clientSession,
       Shared shared,
-      IntSupplier mostUnanswered,
+      Supplier<ClientShare> share,
       Consumer<SocketProtocol.Input> connection) {
-    this.limit = new UnansweredLimit(mostUnanswered);
+    this.share = share;
     this.channel = channel;
     this.clientSession = clientSession;
     this.shared = shared;
@@ -217,15 +225,14 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void parse(ByteBuf in, long since) {
     // A client that does not read is held back by its connection, and not given more to read.
-    int most = channel.isWritable() ? limit.current() : Integer.MAX_VALUE;
-    int refusals = 0;
+    requestBacklog.limitTo(channel.isWritable() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
     for (RespRequest respRequest; !saidGoodbye && (respRequest = reader.next(in)) != null; ) {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
-          if (requestBacklog.shed(parsedRequest, most)) {
-            refusals++;
+          if (requestBacklog.shed(parsedRequest)) {
+            hasRefused = true;
             clientSession.requests().shed(words, (Call) parsedRequest);
           } else {
             add(words, parsedRequest, RequestReader.weight(words));
@@ -239,10 +246,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)),
                 PROBLEM_BYTES);
       }
-    }
-    if (refusals > 0) {
-      limit.exceeded();
-      restFor(BUDGET.get().spend(refusals));
     }
   }
 
@@ -258,7 +261,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** A node that is behind gets no more work. It does not say when it has caught up, so we ask. */
   private void restWhileCongested() {
     resting = false;
-    if (channel.isActive() && shared.congested().getAsBoolean()) {
+    if (hasRefused) {
+      hasRefused = false;
+      restFor(REST_AFTER_REFUSING_NANOS);
+    } else if (channel.isActive() && shared.congested().getAsBoolean()) {
       restFor(CONGESTION_POLL_NANOS);
     }
     proceed();
@@ -302,6 +308,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (event instanceof HeldReplies(long bytes)) {
       heldReplyBytes = bytes;
       reportMemory();
+    } else if (event instanceof Drain(CompletableFuture<Void> answered)) {
+      var _ = hungUp.thenRun(() -> answered.complete(null));
+      saidGoodbye = true;
+      proceed();
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
@@ -358,6 +368,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
    * To close a socket with unread input would reset it, and drop the replies that are on their way.
    */
   private void hangUp() {
+    hungUp.complete(null);
     if (inputEnded || !channel.isActive() || !(channel instanceof DuplexChannel duplex)) {
       var _ = channel.close();
       return;
@@ -407,7 +418,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void answer(RespReply respReply, ByteBuf out) {
-    limit.replied();
     clientSession.requests().answered(respReply);
     List<RespReply> refusals = requestBacklog.answered(respReply);
     writer.write(respReply, out);
