@@ -52,7 +52,8 @@ final class BackupRun {
         new BackupProtocol(
             firstSlots,
             (int) LEASE.dividedBy(Backup.LEASE_TICK),
-            Math.clamp(rowsPerSecond / LEAST_PAGES_A_SECOND, 1, MOST_PAGE_ROWS), Backup.MOST_BYTES);
+            Math.clamp(rowsPerSecond / LEAST_PAGES_A_SECOND, 1, MOST_PAGE_ROWS),
+            Backup.MOST_BYTES);
   }
 
   /** Returns the finished protocol. However it ends, the shards are asked to stop logging. */

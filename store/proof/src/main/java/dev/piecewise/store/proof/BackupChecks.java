@@ -69,8 +69,8 @@ public final class BackupChecks implements Suite {
       List.of(
           once("{b}0", append(B, "pq"), append(A, "p")),
           once("{b}1", append(B, "rr"), append(F, "rr")),
- once("{b}7", append(B, "yy"), append(F, "yy")),
- once("{a}8", append(A, "zz")),
+          once("{b}7", append(B, "yy"), append(F, "yy")),
+          once("{a}8", append(A, "zz")),
           once("{f}2", append(F, "st"), append(B, "s")),
           once("{a}3", new Op.Delete(B), append(A, "u")),
           once("{f}4", new Op.Set(F, Bytes.of("v"))),
@@ -79,7 +79,9 @@ public final class BackupChecks implements Suite {
 
   /** Within one shard, so that many commit while a page's large values are being read. */
   private static final List<Command> APPENDS =
-      IntStream.range(0, 10).mapToObj(id -> once("{b}" + id, append(B, "pq"), append(F, "pq"))).toList();
+      IntStream.range(0, 10)
+          .mapToObj(id -> once("{b}" + id, append(B, "pq"), append(F, "pq")))
+          .toList();
 
   @Override
   public List<Check> checks() {
@@ -87,7 +89,9 @@ public final class BackupChecks implements Suite {
         check("backup.transfers", TRANSFERS, 1, false, 100)
             .reachesMark("took a commit while CUTTING", "took a commit while COMPLETING")
             .search(Search.deep(CALM, 400, 1_200)),
-        check("backup.large-values", APPENDS, 1, false, 100).reachesMark("read a large value after a later batch").search(Search.deep(CALM, 300, 1_200)),
+        check("backup.large-values", APPENDS, 1, false, 100)
+            .reachesMark("read a large value after a later batch")
+            .search(Search.deep(CALM, 300, 1_200)),
         check("backup.split", TRANSFERS, 1, true, 100)
             .reachesMark("inherited a subscription", "committed across a split")
             .search(Search.deep(CALM, 400, 1_600)),
@@ -160,7 +164,10 @@ public final class BackupChecks implements Suite {
 
   private static boolean copiesBesideAChild(View view) {
     return view.only(BackupDriver.class).hasMissedASplitAt(CUT)
-        && view.all(Participant.class).stream().filter(it -> it.status().serving() && it.logsChanges()).count() == 3;
+        && view.all(Participant.class).stream()
+                .filter(it -> it.status().serving() && it.logsChanges())
+                .count()
+            == 3;
   }
 
   private static boolean isOver(View view) {

@@ -1,11 +1,11 @@
 package dev.piecewise.store.proof;
 
-import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Actions;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Spontaneous;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.shard.ScanCursors;
@@ -104,7 +104,8 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
   private void begin(ModelContext context) {
     backupsLeft--;
     subscriber++;
-    protocol = new BackupProtocol(List.of(), leaseTicks, 2, context.choose(List.of(1, Backup.MOST_BYTES)));
+    protocol =
+        new BackupProtocol(List.of(), leaseTicks, 2, context.choose(List.of(1, Backup.MOST_BYTES)));
     lags = context.choose(List.of(true, false));
     context.setTimer(RESEND, PATIENCE);
   }
@@ -147,7 +148,8 @@ final class BackupDriver implements Machine<Object>, Spontaneous, BackupSink {
       end(context);
       return;
     }
-    if (answer instanceof Backup.Page page && page.rows().stream().anyMatch(row -> row.sequence() > page.sequence())) {
+    if (answer instanceof Backup.Page page
+        && page.rows().stream().anyMatch(row -> row.sequence() > page.sequence())) {
       context.mark("read a large value after a later batch");
     }
     if (changes.size() > changesBefore) {

@@ -58,7 +58,10 @@ public final class Backup {
   /** Answered by {@link NotSubscribed}. */
   public record Unsubscribe() implements Query {}
 
-  /** Asks for about so many bytes of batches; answered by {@link Changes}. Those up to {@code after} may then be deleted. */
+  /**
+   * Asks for about so many bytes of batches; answered by {@link Changes}. Those up to {@code after}
+   * may then be deleted.
+   */
   public record ReadChanges(long after, int bytes) implements Query {}
 
   /** Answered by {@link Decided}, once the attempts that are undecided now have been decided. */

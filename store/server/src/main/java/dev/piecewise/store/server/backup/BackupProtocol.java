@@ -65,7 +65,8 @@ public final class BackupProtocol {
   private long lastNumber;
 
   /** Takes the first slots of some shards. It finds the others, but one after another. */
-  public BackupProtocol(Collection<Integer> firstSlots, int leaseTicks, int pageRows, int replyBytes) {
+  public BackupProtocol(
+      Collection<Integer> firstSlots, int leaseTicks, int pageRows, int replyBytes) {
     this.leaseTicks = leaseTicks;
     this.pageRows = pageRows;
     this.replyBytes = replyBytes;
@@ -147,7 +148,9 @@ public final class BackupProtocol {
     sources.put(firstSlot, new Source());
     call(
         firstSlot,
-        phase == Phase.SUBSCRIBING ? new Backup.Subscribe(leaseTicks) : new Backup.ReadChanges(0, replyBytes),
+        phase == Phase.SUBSCRIBING
+            ? new Backup.Subscribe(leaseTicks)
+            : new Backup.ReadChanges(0, replyBytes),
         false);
     if (phase == Phase.COMPLETING) {
       call(firstSlot, new Backup.AwaitDecisions(), false);
@@ -200,7 +203,10 @@ public final class BackupProtocol {
   }
 
   private void copy(Backup.Section section, Range range, long cursor) {
-    call(ScanCursors.slotOf(cursor), new Backup.ReadPage(section, cursor, pageRows, replyBytes), false);
+    call(
+        ScanCursors.slotOf(cursor),
+        new Backup.ReadPage(section, cursor, pageRows, replyBytes),
+        false);
     copying.put(lastNumber, range);
   }
 
