@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
 final class Keyspace {
@@ -27,6 +28,22 @@ final class Keyspace {
 
   /** Null unless a split is counting the keys that it copies. */
   private SplitCopy splitCopy;
+
+  // Not lambdas, which are costly to make under a node's JVM options.
+  private record Cells(PendingRequest request) implements Function<Bytes, VersionedValue> {
+    @Override
+    public VersionedValue apply(Bytes key) {
+      return request.rowOf(key).cell();
+    }
+  }
+
+  private record Outcomes(PendingRequest request)
+      implements Function<Bytes, Optional<RecordedOutcome>> {
+    @Override
+    public Optional<RecordedOutcome> apply(Bytes id) {
+      return request.idRow().outcome();
+    }
+  }
 
   Keyspace(
       RowCache rowCache,
@@ -95,20 +112,17 @@ final class Keyspace {
   }
 
   Vote vote(PendingRequest request) {
-    return new VersionMask(lastLoss.name())
-        .vote(
-            request.subtransaction,
-            it ->
-                voteEvaluator.vote(
-                    it, key -> request.rowOf(key).cell(), _ -> request.idRow().outcome()));
+    var mask = new VersionMask(lastLoss.name());
+    Subtransaction part = mask.unmask(request.subtransaction);
+    return mask.mask(part, voteEvaluator.vote(part, new Cells(request), new Outcomes(request)));
   }
 
   /** Makes the writes of a request on which {@code voter} said yes, or of a share of its part. */
   void commit(PendingRequest request, Subtransaction share, VoteEvaluator voter) {
     ShardRow.KeyCount before = count;
-    voter
-        .writes(share, key -> request.rowOf(key).cell())
-        .forEach((key, cell) -> write(request.rowOf(key), cell));
+    for (var written : voter.writes(share, new Cells(request)).entrySet()) {
+      write(request.rowOf(written.getKey()), written.getValue());
+    }
     Optional<AttemptId> acrossShards =
         request.spansShards() ? Optional.of(request.attemptId) : Optional.empty();
     if (share.claim().isPresent()) {

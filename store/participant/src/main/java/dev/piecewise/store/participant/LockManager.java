@@ -76,7 +76,7 @@ final class LockManager {
     }
     for (LockRequest lockRequest : pendingRequest.needs) {
       if (pendingRequest.isLockFreeRead()) {
-        lockOf(lockRequest).waitingReads.add(pendingRequest);
+        lockOf(lockRequest).enqueueRead(pendingRequest);
       } else {
         lockOf(lockRequest).enqueue(new RowLock.Party(pendingRequest, lockRequest));
         stirred.add(lockRequest.row());

@@ -9,7 +9,6 @@ import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +126,9 @@ final class RowCache {
 
   void askTable(Context context) {
     var keys = new Bytes[open.rows.size()];
-    Arrays.setAll(keys, index -> open.rows.get(index).key);
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = open.rows.get(index).key;
+    }
     context.send(
         context.self(Table.REPLICA), new Table.Read(reign, ReadPurpose.LOAD.id(), List.of(keys)));
     asked.add(open);

@@ -18,11 +18,11 @@ final class RowLock {
 
   final List<Party> holders = new ArrayList<>(2);
 
-  /** The oldest first. */
-  final List<Party> waiters = new ArrayList<>();
+  /** The oldest first. Most rows never have a queue, so these two lists are made on demand. */
+  List<Party> waiters = List.of();
 
   /** The reads that wait. They take no turn, and keep nobody from voting. */
-  final List<PendingRequest> waitingReads = new ArrayList<>();
+  List<PendingRequest> waitingReads = List.of();
 
   /** What all the holders have in common, while there are any. */
   private LockRequest.Mode mode;
@@ -169,7 +169,13 @@ final class RowLock {
         "a row without holders has nothing in escrow");
   }
 
+  void enqueueRead(PendingRequest read) {
+    waitingReads = waitingReads.isEmpty() ? new ArrayList<>() : waitingReads;
+    waitingReads.add(read);
+  }
+
   void enqueue(Party party) {
+    waiters = waiters.isEmpty() ? new ArrayList<>() : waiters;
     int place = waiters.size();
     while (place > 0 && party.request().rank.isOlderThan(waiters.get(place - 1).request().rank)) {
       place--;

@@ -533,8 +533,7 @@ final class ShardLeader {
     boolean room =
         shardAdmission.hasRoomFor(pendingRequest, context)
             && (pendingRequest.isRead() || !splitSender.isBehind());
-    if (accepts(
-        pendingRequest.client, RowKeys.slotIn(pendingRequest.rows().getFirst()), room, context)) {
+    if (accepts(pendingRequest.client, pendingRequest.slot, room, context)) {
       shardAdmission.begin(pendingRequest);
       prepareHandler.expect(pendingRequest);
       start(pendingRequest, context);
@@ -582,7 +581,8 @@ final class ShardLeader {
   }
 
   private void start(RowTask rowTask, Context context) {
-    boolean hasNoVote = rowTask.votesOn().filter(newAttemptFilter::meet).isPresent();
+    Optional<AttemptId> attempt = rowTask.votesOn();
+    boolean hasNoVote = attempt.isPresent() && newAttemptFilter.meet(attempt.get());
     if (rowCache.enter(rowTask, hasNoVote)) {
       runOrFetch(rowTask, context);
     }
@@ -648,7 +648,9 @@ final class ShardLeader {
    */
   private void sendBatches(Context context) {
     batchesDue = false;
-    prepareHandler.advance(context);
+    if (prepareHandler.mayAdvance()) {
+      prepareHandler.advance(context);
+    }
     if (writePipeline.isUrgent()) {
       writePipeline.flush(context);
     }
@@ -686,15 +688,21 @@ final class ShardLeader {
       prepareHandler.advance(context);
     }
     keyScans.advance(context);
-    largeValueLoader.advance(prepareHandler::mayNeedVote, context);
+    if (largeValueLoader.hasQueue()) {
+      largeValueLoader.advance(prepareHandler::mayNeedVote, context);
+    }
     context.nowHolds(
         Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       backupHandler.advance(context);
       voteGarbageCollector.keepTime(context);
-      aging.ifPresent(it -> it.keepTime(context));
-      uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
+      if (aging.isPresent()) {
+        aging.get().keepTime(context);
+      }
+      if (!uncertainOutcomes.isIdle()) {
+        uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
+      }
     }
     if (rowCache.hasRowsToLoad()) {
       rowCache.askTable(context);

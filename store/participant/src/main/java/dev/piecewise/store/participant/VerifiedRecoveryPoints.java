@@ -144,7 +144,9 @@ final class VerifiedRecoveryPoints {
       }
     }
     if (unheard.isEmpty()) {
-      dependencies.forEach(writePipeline::dependOn);
+      for (LogDependency place : dependencies) {
+        writePipeline.dependOn(place);
+      }
       return true;
     }
     Queue queue = hold(subject, message, unheard.getLast());

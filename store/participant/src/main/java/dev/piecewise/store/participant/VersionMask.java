@@ -5,7 +5,6 @@ import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import java.util.ArrayList;
-import java.util.function.Function;
 
 /**
  * A table that has lost writes gives their versions out again. So the versions that clients see are
@@ -18,16 +17,17 @@ record VersionMask(long lastLoss) {
   /** Makes names that are close differ in the high bits, which a key's writes never reach. */
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
-  /** What a judge that knows only true versions says to a client. */
-  Vote vote(Subtransaction subtransaction, Function<Subtransaction, Vote> judge) {
-    if (lastLoss == 0) {
-      return judge.apply(subtransaction);
-    }
-    Vote vote =
-        judge.apply(
-            new Subtransaction(
-                subtransaction.claim(), subtransaction.ops().stream().map(this::unmask).toList()));
-    if (!(vote instanceof Vote.Yes yes)) {
+  /** A client's part, in true versions. */
+  Subtransaction unmask(Subtransaction subtransaction) {
+    return lastLoss == 0
+        ? subtransaction
+        : new Subtransaction(
+            subtransaction.claim(), subtransaction.ops().stream().map(this::unmasked).toList());
+  }
+
+  /** What the client is told of a vote on that. */
+  Vote mask(Subtransaction subtransaction, Vote vote) {
+    if (lastLoss == 0 || !(vote instanceof Vote.Yes yes)) {
       return vote;
     }
     var results = new ArrayList<>(yes.results());
@@ -40,7 +40,7 @@ record VersionMask(long lastLoss) {
     return new Vote.Yes(results);
   }
 
-  private Op unmask(Op op) {
+  private Op unmasked(Op op) {
     return op instanceof Op.IfVersion(var key, long version)
         ? new Op.IfVersion(key, toggle(version))
         : op;

@@ -36,6 +36,8 @@ final class WritePipeline {
   private final Deque<Answer> answers = new ArrayDeque<>();
   private final ChangeLog changeLog = new ChangeLog(this);
   private Round open = new Round();
+  private boolean hasUnsentChanges;
+  private boolean urgent;
   private long writesSent;
   private long writesDone;
   private long confirmsSent;
@@ -76,9 +78,9 @@ final class WritePipeline {
     final SmallMap<Disk.Change> changes = new SmallMap<>(USUAL_CHANGES);
 
     final List<Outgoing<?>> messages = new ArrayList<>();
-    boolean hasChanges;
+
     boolean needsProof;
-    boolean hurried;
+
     long bytes;
     long write;
     long confirm;
@@ -110,7 +112,7 @@ final class WritePipeline {
 
   void change(Disk.Change change) {
     open.changes.put(RowKeys.of(change), change);
-    open.hasChanges = true;
+    hasUnsentChanges = true;
     weigh(SizeEstimates.of(change));
     markIfWatched(change);
   }
@@ -186,6 +188,7 @@ final class WritePipeline {
   /** For a message that is true for ever once the changes so far are committed, such as a vote. */
   <M> void sendOnceDurable(Ref<M> to, M message) {
     open.messages.add(new Outgoing<>(to, message));
+    urgent = true;
     messages++;
     if (message instanceof Shard.Voted voted) {
       weigh(voted.vote().resultBytes());
@@ -204,7 +207,7 @@ final class WritePipeline {
    */
   void answerRead(Ref<Shard.Reply> to, Shard.Voted answer) {
     boolean provedByWrite = writeForReads > writesSent;
-    open.hurried |= provedByWrite;
+    urgent |= provedByWrite;
     int weight = answer.vote().resultBytes();
     long confirm = provedByWrite ? 0 : confirmsSent + 1;
     answers.add(new Answer(new Outgoing<>(to, answer), weight, writeForReads, confirm));
@@ -230,12 +233,12 @@ final class WritePipeline {
   /** Notes that someone waits for the changes so far, with results of this weight. */
   void hurry(int resultBytes) {
     weigh(resultBytes);
-    open.hurried = true;
+    urgent = true;
   }
 
   /** Whether someone waits for the next round. Changes alone can wait for company. */
   boolean isUrgent() {
-    return open.hurried || !open.messages.isEmpty();
+    return urgent;
   }
 
   boolean awaitsWrite() {
@@ -243,7 +246,7 @@ final class WritePipeline {
   }
 
   boolean hasUnsentChanges() {
-    return open.hasChanges;
+    return hasUnsentChanges;
   }
 
   int heldMessages() {
@@ -280,6 +283,8 @@ final class WritePipeline {
       open.confirm = confirmsSent;
     }
     sent.add(open);
+    hasUnsentChanges = false;
+    urgent = false;
     open = new Round();
     release(context);
   }
@@ -311,7 +316,9 @@ final class WritePipeline {
   private void release(Context context) {
     while (!sent.isEmpty() && isDone(sent.getFirst())) {
       Round round = sent.removeFirst();
-      round.messages.forEach(outgoing -> outgoing.send(context));
+      for (Outgoing<?> outgoing : round.messages) {
+        outgoing.send(context);
+      }
       messages -= round.messages.size();
       bytes -= round.bytes;
     }

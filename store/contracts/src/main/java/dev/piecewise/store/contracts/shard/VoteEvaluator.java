@@ -37,6 +37,15 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
   private static final int WRITE_COUNT_BITS = 40;
   private static final long NO_VERSION = -1;
 
+  /** Some cells, with the versions that they have in a judge's generation. */
+  private record Renewed(VoteEvaluator judge, Function<Bytes, VersionedValue> cells)
+      implements Function<Bytes, VersionedValue> {
+    @Override
+    public VersionedValue apply(Bytes key) {
+      return judge.renewed(cells.apply(key));
+    }
+  }
+
   public static VoteEvaluator first(int generationsKept) {
     return new VoteEvaluator(0, generationsKept, Long.MIN_VALUE);
   }
@@ -60,7 +69,7 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
     for (Op op : affordable(subtransaction, cells)) {
       ops.add(op instanceof Op.IfVersion watch ? renewed(watch, cells.apply(op.key())) : op);
     }
-    return switch (OpEvaluator.run(ops, key -> renewed(cells.apply(key)))) {
+    return switch (OpEvaluator.run(ops, new Renewed(this, cells))) {
       case OpEvaluator.FailedAt(int index, _)
           when isPastTelling(subtransaction.ops().get(index), cells) ->
           Vote.Refused.BUSY;
@@ -99,8 +108,7 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
       Subtransaction subtransaction, Function<Bytes, VersionedValue> cells) {
     var writing = new ArrayList<Op>(subtransaction.ops());
     writing.removeIf(op -> !OpEvaluator.mayWrite(op));
-    if (OpEvaluator.run(writing, key -> renewed(cells.apply(key)))
-        instanceof OpEvaluator.AllHeld held) {
+    if (OpEvaluator.run(writing, new Renewed(this, cells)) instanceof OpEvaluator.AllHeld held) {
       return held.writes();
     }
     throw new BrokenPromise("a yes stays true until it is decided");
