@@ -62,7 +62,14 @@ public record ParticipantSettings(
    *     a leader that commits nothing says that there is none
    */
   public record Patience(
-      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
+      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {
+    /**
+     * Until a decision is logged by itself. On a busy shard the next vote takes it along sooner.
+     */
+    int beforeLogging() {
+      return beforeResolving / 4;
+    }
+  }
 
   /**
    * The pace of the copy that a split begins with.

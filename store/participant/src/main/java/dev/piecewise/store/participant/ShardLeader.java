@@ -17,7 +17,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +55,7 @@ final class ShardLeader {
   private final LeaderRecovery recovery;
   private final ReconciliationHandler reconciliationHandler;
   private final ClockSkewHints clockSkewHints;
-  private final Duration patrolPeriod;
+  private final ParticipantSettings.Patience patience;
 
   /** Empty if ids are kept for ever. */
   private final Optional<RetentionSweeper> aging;
@@ -201,7 +200,7 @@ final class ShardLeader {
             outcomeSearch,
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
-    patrolPeriod = participantSettings.patience().patrol();
+    patience = participantSettings.patience();
   }
 
   void begin(Context context) {
@@ -674,9 +673,7 @@ final class ShardLeader {
     preparedTransactions.patrol(context);
     prepareHandler.patrol(context);
     commitStallDetector.patrol();
-    if (writePipeline.hasUnsentChanges()) {
-      writePipeline.flush(context);
-    }
+    writePipeline.patrol(patience.beforeLogging(), context);
   }
 
   /**
@@ -722,7 +719,7 @@ final class ShardLeader {
             || largeValueLoader.hasQueue()
             || !preparedTransactions.undecided().isEmpty())) {
       patrolDue = true;
-      context.setTimer(LeaderTimer.PATROL, patrolPeriod);
+      context.setTimer(LeaderTimer.PATROL, patience.patrol());
     }
   }
 }

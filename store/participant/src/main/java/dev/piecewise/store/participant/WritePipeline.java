@@ -79,6 +79,7 @@ final class WritePipeline {
 
     final List<Outgoing<?>> messages = new ArrayList<>();
 
+    int patrols;
     boolean needsProof;
 
     long bytes;
@@ -247,6 +248,15 @@ final class WritePipeline {
 
   boolean hasUnsentChanges() {
     return hasUnsentChanges;
+  }
+
+  /** Sends changes that nobody waits for, once so many patrols have found them unsent. */
+  void patrol(int mostPatrols, Context context) {
+    if (hasUnsentChanges && open.patrols + 1 >= mostPatrols) {
+      flush(context);
+    } else if (hasUnsentChanges) {
+      open.patrols++;
+    }
   }
 
   int heldMessages() {
