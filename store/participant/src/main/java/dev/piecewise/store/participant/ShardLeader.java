@@ -62,6 +62,7 @@ final class ShardLeader {
 
   private boolean batchesDue;
   private boolean patrolDue;
+private boolean loadDue;
 
   ShardLeader(
       int shard,
@@ -494,7 +495,11 @@ final class ShardLeader {
   void remind(LeaderTimer leaderTimer, Context context) {
     switch (leaderTimer) {
       case SEND_BATCHES -> sendBatches(context);
-      case PATROL -> patrol(context);
+      case LOAD_ROWS -> {
+loadDue = false;
+rowCache.askTable(context);
+}
+case PATROL -> patrol(context);
       case FORGET_VOTES -> voteGarbageCollector.stepEnded(context);
       case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
@@ -701,9 +706,10 @@ final class ShardLeader {
         uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
       }
     }
-    if (rowCache.hasRowsToLoad()) {
-      rowCache.askTable(context);
-    }
+    if (rowCache.hasRowsToLoad() && !loadDue) {
+loadDue = true;
+context.soon(LeaderTimer.LOAD_ROWS);
+}
     if (!batchesDue
         && (writePipeline.isUrgent()
             || writePipeline.owesConfirm()
