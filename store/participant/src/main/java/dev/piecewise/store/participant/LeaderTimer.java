@@ -3,7 +3,7 @@ package dev.piecewise.store.participant;
 /** A leader's timers. All are cancelled when its leadership ends. */
 enum LeaderTimer {
   SEND_BATCHES,
-  PATROL, LOAD_ROWS,
+  PATROL,
   FORGET_VOTES,
   GROW_OLDER,
   SWEEP,

@@ -62,7 +62,6 @@ final class ShardLeader {
 
   private boolean batchesDue;
   private boolean patrolDue;
-private boolean loadDue;
 
   ShardLeader(
       int shard,
@@ -495,11 +494,7 @@ private boolean loadDue;
   void remind(LeaderTimer leaderTimer, Context context) {
     switch (leaderTimer) {
       case SEND_BATCHES -> sendBatches(context);
-      case LOAD_ROWS -> {
-loadDue = false;
-rowCache.askTable(context);
-}
-case PATROL -> patrol(context);
+      case PATROL -> patrol(context);
       case FORGET_VOTES -> voteGarbageCollector.stepEnded(context);
       case GROW_OLDER -> growOlder(context);
       case SWEEP -> aging.orElseThrow().askForPage(context);
@@ -706,10 +701,9 @@ case PATROL -> patrol(context);
         uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
       }
     }
-    if (rowCache.hasRowsToLoad() && !loadDue) {
-loadDue = true;
-context.soon(LeaderTimer.LOAD_ROWS);
-}
+    if (rowCache.hasRowsToLoad()) {
+      rowCache.askTable(context);
+    }
     if (!batchesDue
         && (writePipeline.isUrgent()
             || writePipeline.owesConfirm()
