@@ -35,9 +35,6 @@ final class CommitRound implements ShardRound {
   private final List<LogDependency> dependencies = new ArrayList<>();
 
   private boolean declined;
-  int first = -1;
-  static final String X = System.getProperty("x", "");
-  static final java.util.Set<Object> DOUBTFUL = new java.util.HashSet<>();
   private boolean withdrawn;
   private boolean announced;
   private int readBytes;
@@ -58,7 +55,6 @@ final class CommitRound implements ShardRound {
     this.writes = writes;
     this.self = self;
     this.votes = new ArrayList<>(Collections.nCopies(partitionedTransaction.parts().size(), null));
-    if (X.contains("f") && DOUBTFUL.contains(transactionAge) && votes.size() > 1) first = partitionedTransaction.partOfOp().getFirst();
   }
 
   @Override
@@ -70,7 +66,8 @@ final class CommitRound implements ShardRound {
   public List<Call> unanswered() {
     var calls = new ArrayList<Call>(votes.size());
     for (int part = 0; part < votes.size(); part++) {
-      if (votes.get(part) == null && (first < 0 || part == first)) { int slot = partitionedTransaction.slots().get(part);
+      if (votes.get(part) == null) {
+        int slot = partitionedTransaction.slots().get(part);
         Shard.Request request =
             withdrawn
                 ? new Shard.Withdraw(attemptId, slot, self)
@@ -106,15 +103,8 @@ final class CommitRound implements ShardRound {
     }
     declined |= vote instanceof Vote.Declined;
     resultBytes += votes.get(part).resultBytes();
-    if (first >= 0 && !(vote instanceof Vote.No)) {
-      first = -1;
-      if (vote instanceof Vote.Declined) {
-        announce(false, routingTable, context);
-        return Optional.of(reply);
-      }
-      for (Call call : unanswered()) routingTable.of(call.slot()).send(call.request(), context);
-    }
-    if (vote instanceof Vote.No) { DOUBTFUL.add(transactionAge); announce(false, routingTable, context);
+    if (vote instanceof Vote.No) {
+      announce(false, routingTable, context);
       return Optional.of(reply);
     }
     if (votes.contains(null)) {

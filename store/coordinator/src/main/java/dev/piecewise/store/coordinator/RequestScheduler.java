@@ -260,7 +260,6 @@ final class RequestScheduler {
 
   private void retry(RunningRequest runningRequest, Context context) {
     context.mark("retried");
-    if (!CommitRound.X.contains("f"))
     runningRequest.commandHandler.expectTwin();
     if (runningRequest.conflicts < coordinatorSettings.eagerRetries()) {
       runningRequest.conflicts++;

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 /** Casts one vote on each attempt, and answers reads. It owns the requests that wait for keys. */
 final class PrepareHandler {
   private final RowCache rowCache;
-  static final Set<Object> REFUSED = new HashSet<>();
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
@@ -97,9 +96,6 @@ final class PrepareHandler {
       // A client's resend. It would hold keys elsewhere while it waited, in the way of its twin.
       context.mark("refused a second claim");
       refuse(pendingRequest, Vote.Refused.CONFLICT, context);
-    } else if (RowLock.X.contains("f") && pendingRequest.spansShards() && pendingRequest.needs[0].isDebit() && REFUSED.add(pendingRequest.rank.age())) {
-      context.send(pendingRequest.client, new Shard.Voted(pendingRequest.attemptId, pendingRequest.slot, Vote.Refused.CONFLICT, writePipeline.committedPosition()));
-      shardAdmission.finish(pendingRequest);
     } else if (lockManager.enqueue(pendingRequest)) {
       context.mark("waited for keys");
       lockManager.forEachHeldKey(pendingRequest, key -> context.observe(key, Wait.LOCK));
@@ -266,9 +262,6 @@ final class PrepareHandler {
     if (pendingRequest.spansShards() && !(vote instanceof Vote.No)) {
       deferredVoteReplies.add(pendingRequest, voted(pendingRequest, vote), context);
       preparedTransactions.await(pendingRequest);
-      if (RowLock.X.contains("g") && pendingRequest.needs[0].isDebit() && REFUSED.contains(pendingRequest.rank.age())) {
-        context.send(pendingRequest.client, voted(pendingRequest, vote));
-      }
     } else {
       writePipeline.sendOnceDurable(pendingRequest.client, voted(pendingRequest, vote));
       if (vote instanceof Vote.Yes) {

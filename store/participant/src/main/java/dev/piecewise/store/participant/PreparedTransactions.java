@@ -266,7 +266,7 @@ final class PreparedTransactions {
       seats--;
     }
     deferredVoteReplies.release(holder.pendingRequest);
-    if (!RowLock.X.contains("d") || holder.pendingRequest.voteRow.vote().get() instanceof Vote.Yes) lockManager.release(holder.pendingRequest, commit);
+    lockManager.release(holder.pendingRequest, commit);
     shardAdmission.finish(holder.pendingRequest);
     if (attemptId.equals(askedAbout)) {
       endQuiet(context);
@@ -412,7 +412,7 @@ final class PreparedTransactions {
     var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving());
     Require.that(
         holders.put(pendingRequest.attemptId, holder) == null, "an attempt holds its keys once");
-    if (!RowLock.X.contains("d") || pendingRequest.voteRow.vote().get() instanceof Vote.Yes) lockManager.hold(pendingRequest, voter.generation());
+    lockManager.hold(pendingRequest, voter.generation());
     return holder;
   }
 

@@ -28,7 +28,6 @@ final class RowLock {
   private LockRequest.Mode mode;
 
   private long generation;
-  static final String X = System.getProperty("x", "");
   private long heldDelta;
   private long heldDebits;
 
@@ -126,7 +125,7 @@ final class RowLock {
         return holders.stream()
             .map(Party::request)
             .filter(
-                it -> ((it.replySent && (!X.contains("w") || waiter.request().isOverdue())) || !amongAdds) && !it.wounded && oldest.isOlderThan(it.rank))
+                it -> (it.replySent || !amongAdds) && !it.wounded && oldest.isOlderThan(it.rank))
             .toList();
       }
     }
