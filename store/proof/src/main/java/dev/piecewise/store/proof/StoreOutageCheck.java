@@ -1,5 +1,7 @@
 package dev.piecewise.store.proof;
 
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.participant.Participant;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Outage;
@@ -49,15 +51,19 @@ final class StoreOutageCheck {
   private static Check despite(Check check, Outage outage, String trouble, List<Integer> healthy) {
     return check.finishesDespite(
         outage,
-        "the other nodes' requests have their outcomes while " + trouble,
-        view -> healthy.stream().allMatch(node -> isServed(view, node)));
+        "the healthy nodes are served, and no key stays locked, while " + trouble,
+        view -> healthy.stream().allMatch(node -> isServed(view, node)) && NODES.stream().allMatch(node -> outage.stoppedNodes().contains(node) || holdsNoKey(view, node)));
   }
 
   private static boolean isServed(View view, int node) {
     return view.at(Store.CLIENT.at(node), AnyStoreClient.class).unanswered() == 0;
   }
 
-  private static boolean allAreTrusted(View view) {
+  private static boolean holdsNoKey(View view, int node) {
+  return StoreScenario.MAP.owners().stream().allMatch(it -> view.at(Shard.at(node, it.shard()), Participant.class).status().undecided() == 0);
+}
+
+private static boolean allAreTrusted(View view) {
     return view.all(Replica.class).stream()
         .allMatch(it -> it.hasStarted() && it.status().trusted());
   }

@@ -17,6 +17,7 @@ public final class ReplicationChecks implements Suite {
             RaftRandomChecks.all(),
             RaftExhaustiveChecks.all(),
             OutageChecks.all(),
+            List.of(ThrottledWritesCheck.check()),
             DamageChecks.all(),
             DemotionChecks.all(),
             RetirementChecks.all(),
