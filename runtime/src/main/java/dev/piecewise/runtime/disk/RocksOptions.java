@@ -28,6 +28,7 @@ final class RocksOptions implements AutoCloseable {
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MEMTABLES = 3;
+  private static final double MEMTABLE_FILTER_RATIO = 0.002;
   private static final int CACHE_SHARD_BITS = 3;
 
   /**
@@ -112,6 +113,8 @@ final class RocksOptions implements AutoCloseable {
     return new ColumnFamilyOptions()
         .setTableFormatConfig(tables)
         .setWriteBufferSize(memtableBytes)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_RATIO)
         .setTargetFileSizeBase(FILE_BYTES)
         .setMaxWriteBufferNumber(MEMTABLES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -19,10 +19,10 @@ import org.rocksdb.RocksDBException;
  */
 final class RocksReader implements AutoCloseable {
   /** The value of a row that is not there. No value encodes to nothing. */
-  private static final byte[] ABSENT = new byte[0];
+  static final byte[] ABSENT = new byte[0];
 
-  /** A read from the page cache takes a quarter of this, and one from a device more. */
-  private static final long SLOW_NANOS = 80_000;
+  /** A read from the page cache takes a third of this, and one from a device more. */
+  private static final long SLOW_NANOS = 60_000;
 
   /** A read counts for no more, since the thread may merely have been descheduled. */
   private static final long LONGEST_SAMPLE_NANOS = 1_000_000;
@@ -42,18 +42,11 @@ final class RocksReader implements AutoCloseable {
     this.onFailure = onFailure;
   }
 
-  /**
-   * The value, which is empty if there is none, or null if only a file can tell. It comes first
-   * also because {@code get} throws and catches a C++ exception for each key that is not there.
-   *
-   * @param family null if its owner has never stored a row
-   */
-  byte[] readCached(ColumnFamilyHandle family, Bytes key) {
+  /** Whether a read needs no file. */
+  boolean isCached(ColumnFamilyHandle family, Bytes key) {
     var value = new Holder<byte[]>();
-    if (family == null || !database.keyMayExist(family, key.unwrap(), value)) {
-      return ABSENT;
-    }
-    return value.getValue() == null || value.getValue().length == 0 ? null : value.getValue();
+    return !database.keyMayExist(family, key.unwrap(), value)
+        || (value.getValue() != null && value.getValue().length > 0);
   }
 
   /** The value, which is empty if there is none. */

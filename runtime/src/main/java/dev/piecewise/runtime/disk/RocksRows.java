@@ -42,12 +42,14 @@ final class RocksRows {
       WriteBufferFlusher spiller,
       SpaceReclaimer reclaimer,
       RocksReader reader,
+      FamilyFilter.Shared filters,
       PagePool pages,
       IntSupplier share) {}
 
   private final String owner;
   private final Shared shared;
   private final Object spilling = new Object();
+  private final FamilyFilter filter;
 
   /** The newest first. Each leaves only once RocksDB has it. */
   private final Deque<WriteBuffer> sealed = new ConcurrentLinkedDeque<>();
@@ -70,6 +72,7 @@ final class RocksRows {
   RocksRows(String owner, Shared shared) {
     this.owner = owner;
     this.shared = shared;
+    filter = new FamilyFilter(shared.filters, spilling);
     open = new WriteBuffer(0, null, shared.pages);
   }
 
@@ -78,10 +81,13 @@ final class RocksRows {
     return shared.families.find(owner);
   }
 
-  Object get(Bytes key) {
+  synchronized Object get(Bytes key) {
     byte[] value = findInMemory(key);
     if (value == null) {
       value = shared.reader.read(family(), key);
+      if (value.length == 0) {
+        filter.onMiss(family());
+      }
     }
     return value.length == 0 ? null : shared.codec.decode(value);
   }
@@ -91,21 +97,22 @@ final class RocksRows {
     if (!shared.reader.isSlow()) {
       return false;
     }
-    List<Bytes> cold = keys.stream().filter(key -> findInMemory(key) == null).toList();
+    List<Bytes> cold = keys.stream().filter(key -> findInMemory(key) == null && !shared.reader.isCached(family(), key)).toList();
     if (!cold.isEmpty()) {
       shared.reader.load(family(), cold, done);
     }
     return !cold.isEmpty();
   }
 
-  /** The value, which is empty if there is none, or null if only a file can tell. */
+  /** The value, which is empty if there is none, or null if only RocksDB can tell. */
   private synchronized byte[] findInMemory(Bytes key) {
     index();
     byte[] value = open.find(key);
     for (var older = sealed.iterator(); value == null && older.hasNext(); ) {
       value = older.next().find(key);
     }
-    return value != null ? value : shared.reader.readCached(family(), key);
+    // The filter comes last, since it has a table's keys only by the time that the table leaves.
+    return value != null || (filter.mayContain(key) && family() != null) ? value : RocksReader.ABSENT;
   }
 
   synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
@@ -176,6 +183,7 @@ final class RocksRows {
     if (open.isEmpty()) {
       return;
     }
+    filter.dropIfUnused();
     WriteBuffer full = open;
     sealed.addFirst(full);
     open = new WriteBuffer(full.keys(), spareIndex.getAndSet(null), shared.pages);
@@ -211,6 +219,7 @@ final class RocksRows {
       ColumnFamilyHandle family = shared.families.findOrMake(owner);
       var builder = new WriteBatchBuilder(family.getID(), writeBuffer.bytes());
       writeBuffer.visit(builder);
+      filter.add(writeBuffer);
       try (WriteBatch batch = builder.build()) {
         shared.families.database.write(shared.families.options.writing, batch);
       }

@@ -35,7 +35,7 @@ import org.rocksdb.util.Environment;
 public final class RocksStore implements DiskStore {
   /**
    * @param cacheBytes for data, indexes and filters together
-   * @param memtableBytes for all the machines; their write-back tables take twice that of heap
+   * @param memtableBytes for all the machines; their write-back tables take twice that of heap, and their filters up to that
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    * @param claim whose it is; a database with another claim is refused
    */
@@ -67,6 +67,7 @@ public final class RocksStore implements DiskStore {
   private final WriteBufferFlusher writeBufferFlusher;
   private final SpaceReclaimer spaceReclaimer;
   private final RocksReader reader;
+  private final FamilyFilter.Shared filters;
   private final BackgroundThread flushing;
 
   /**
@@ -88,6 +89,7 @@ public final class RocksStore implements DiskStore {
     writeBufferFlusher = new WriteBufferFlusher(memtableBytes, onFailure);
     spaceReclaimer = new SpaceReclaimer(database, onFailure);
     reader = new RocksReader(database, onFailure);
+    filters = new FamilyFilter.Shared(database, memtableBytes, onFailure);
     shared =
         new RocksRows.Shared(
             columnFamilies,
@@ -95,6 +97,7 @@ public final class RocksStore implements DiskStore {
             writeBufferFlusher,
             spaceReclaimer,
             reader,
+            filters,
             new PagePool(memtableBytes),
             this::share);
     flushing =
@@ -214,6 +217,7 @@ public final class RocksStore implements DiskStore {
     flushing.join();
     spaceReclaimer.close();
     reader.close();
+    filters.close();
     try (options;
         columnFamilies) {
       if (spilled && !flushing.hasFailed()) {

@@ -116,11 +116,19 @@ final class RowArena {
       }
     }
     for (long row : rows) {
-      byte[] page = pageOf((int) row);
-      int at = offsetOf((int) row);
+      visit((int) row, visitor);
+    }
+  }
+
+  void visitUnordered(PackedChanges.Visitor visitor) {
+    rowsOf(IntStream.rangeClosed(0, last)).forEach((int row) -> visit(row, visitor));
+  }
+
+  private void visit(int row, PackedChanges.Visitor visitor) {
+    byte[] page = pageOf(row);
+    int at = offsetOf(row);
       visitor.row(
           page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
-    }
   }
 
   /** How much {@link #within} looks at. */

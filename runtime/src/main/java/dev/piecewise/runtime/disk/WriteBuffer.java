@@ -141,6 +141,11 @@ final class WriteBuffer implements PackedChanges.Visitor {
     rows.visitInOrder(visitor);
   }
 
+  /** Gives only the rows. */
+  void visitUnordered(PackedChanges.Visitor visitor) {
+    rows.visitUnordered(visitor);
+  }
+
   /** How much a scan of a range has to look at. */
   int bytesAround(Bytes from, Bytes to) {
     return rows.bytesAround(from, to);

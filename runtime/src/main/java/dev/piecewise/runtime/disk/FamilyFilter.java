@@ -1,0 +1,151 @@
+package dev.piecewise.runtime.disk;
+
+import dev.piecewise.machine.Bytes;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Knows most keys that a column family lacks, such as every new id, without asking each of its
+ * sorted runs. Its {@link KeyFilter} is built in the background once many reads have found nothing,
+ * and again when it is full. It is dropped when reads cease, as they do at a follower.
+ */
+final class FamilyFilter {
+  private static final int LEAST_MISSES = 1_024;
+
+  /** A miss costs as much as scanning a few dozen keys, and more are likely to follow. */
+  private static final int KEYS_SCANNED_PER_MISS = 128;
+
+  private static final int LEAST_CAPACITY = 1 << 16;
+
+  /** The thread and the memory that all of a node's filters share. */
+  static final class Shared implements AutoCloseable {
+    private final RocksDB database;
+    private final Consumer<Throwable> onFailure;
+    private final AtomicLong freeBytes;
+    private final ExecutorService builder =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("table-filter").daemon().factory());
+
+    Shared(RocksDB database, long bytes, Consumer<Throwable> onFailure) {
+      this.database = database;
+      this.onFailure = onFailure;
+      freeBytes = new AtomicLong(bytes);
+    }
+
+    @Override
+    public void close() {
+      builder.close();
+    }
+  }
+
+  private final Shared shared;
+  private final Object spilling;
+
+  /** Has every key of the family, or is null. */
+  private volatile KeyFilter complete;
+
+  /** Is being built, or is null. */
+  private volatile KeyFilter partial;
+
+  private volatile boolean isRequested;
+
+  // Guarded by the caller.
+  private long misses;
+  private boolean wasAsked;
+
+  /** The builder's own. */
+  private long missesAtLastBuild;
+
+  /**
+   * @param spilling whose monitor is held from before {@link #add} until those rows are in the family
+   */
+  FamilyFilter(Shared shared, Object spilling) {
+    this.shared = shared;
+    this.spilling = spilling;
+  }
+
+  boolean mayContain(Bytes key) {
+    wasAsked = true;
+    KeyFilter filter = complete;
+    return filter == null || filter.mayContain(key);
+  }
+
+  /** The family was read in vain. */
+  void onMiss(ColumnFamilyHandle family) {
+    long missesNow = ++misses;
+    if (missesNow % LEAST_MISSES == 0 && !isRequested) {
+      isRequested = true;
+      shared.builder.execute(() -> buildIfWorthwhile(family, missesNow));
+    }
+  }
+
+  void add(WriteBuffer rows) {
+    for (KeyFilter filter : new KeyFilter[] {complete, partial}) {
+      if (filter != null) {
+        rows.visitUnordered(filter);
+      }
+    }
+  }
+
+  /** Gives up the filter, unless it has been asked since the last call. */
+  void dropIfUnused() {
+    if (!wasAsked) {
+      replace(null);
+    }
+    wasAsked = false;
+  }
+
+  private synchronized void replace(KeyFilter next) {
+    if (complete != null) {
+      shared.freeBytes.addAndGet(complete.bytes());
+    }
+    complete = next;
+  }
+
+  private void buildIfWorthwhile(ColumnFamilyHandle family, long missesNow) {
+    try {
+      KeyFilter present = complete;
+      long keys = shared.database.getLongProperty(family, "rocksdb.estimate-num-keys");
+      long capacity = 2 * keys + LEAST_CAPACITY;
+      if ((present == null || present.isFull())
+          && (missesNow - missesAtLastBuild) * KEYS_SCANNED_PER_MISS >= keys
+          && KeyFilter.bytesFor(capacity) <= shared.freeBytes.get()) {
+        missesAtLastBuild = missesNow;
+        build(family, new KeyFilter(capacity));
+      }
+      isRequested = false;
+    } catch (RocksDBException e) {
+      shared.onFailure.accept(RocksStore.failure(e));
+    }
+  }
+
+  /** A spill ends before the scan begins, or else adds its keys itself. */
+  private void build(ColumnFamilyHandle family, KeyFilter filter) throws RocksDBException {
+    shared.freeBytes.addAndGet(-filter.bytes());
+    synchronized (spilling) {
+      partial = filter;
+    }
+    try (var options = new ReadOptions();
+        RocksIterator rows = shared.database.newIterator(family, options.setFillCache(false))) {
+      for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+        if (shared.builder.isShutdown()) {
+          return;
+        }
+        byte[] key = rows.key();
+        filter.add(key, 0, key.length);
+      }
+      // Damage ends an iteration just as the last row does.
+      rows.status();
+    }
+    synchronized (spilling) {
+      replace(filter);
+      partial = null;
+    }
+  }
+}
