@@ -101,7 +101,11 @@ final class AppendPipeline {
 
   void onAppended(long index) {
     matched = Math.max(matched, index);
-    if (inFlight.removeIf(end -> end <= matched)) {
+    int before = inFlight.size();
+    while (!inFlight.isEmpty() && inFlight.getFirst() <= matched) {
+      inFlight.removeFirst();
+    }
+    if (inFlight.size() < before) {
       window = Math.min(window + 1, batching.window());
     }
     next = Math.max(next, matched + 1);

@@ -50,10 +50,8 @@ final class Follower {
     verify(appendEntries.previous().index() + entries.size(), context);
     log.commitUpTo(Math.min(appendEntries.commit(), verified));
     forgettable = Math.max(forgettable, Math.min(appendEntries.forgettable(), verified));
-    if (appendEntries
-            .cleared()
-            .filter(cleared -> cleared.incarnation() == self.incarnation())
-            .isPresent()
+    if (appendEntries.cleared().isPresent()
+        && appendEntries.cleared().orElseThrow().incarnation() == self.incarnation()
         && client.hasCaughtUp()
         && self.floor().isHeldBy(log, context.disk())) {
       self.becomeTrusted(appendEntries.cleared().orElseThrow(), context);

@@ -164,7 +164,9 @@ final class Leader {
 
   private void pump(Context context) {
     FollowerProgress.News news = news();
-    progressTracker.all().forEach(followerProgress -> pump(followerProgress, news, context));
+    for (FollowerProgress followerProgress : progressTracker.all()) {
+      pump(followerProgress, news, context);
+    }
   }
 
   private void pump(
@@ -286,7 +288,7 @@ final class Leader {
   /** Draws every conclusion that the answers so far allow. */
   void advance(Context context) {
     do {
-      long held = progressTracker.reachedByQuorum(log.durableIndex(), FollowerProgress::matched);
+      long held = progressTracker.heldByQuorum();
       if (held >= openingIndex) {
         log.commitUpTo(held);
       }

@@ -54,6 +54,15 @@ final class ProgressTracker {
     learners.forEach(node -> add(node, context));
   }
 
+  /** The highest index that a quorum durably holds, or 0 if that is plainly committed already. */
+  long heldByQuorum() {
+    boolean isNews = log.durableIndex() > log.commitIndex() && log.members().voters().size() == 1;
+    for (int index = 0; index < all.size(); index++) {
+      isNews |= all.get(index).matched() > log.commitIndex();
+    }
+    return isNews ? reachedByQuorum(log.durableIndex(), FollowerProgress::matched) : 0;
+  }
+
   /** The highest number that a quorum has reached, where the leader itself has reached one. */
   long reachedByQuorum(long own, ToLongFunction<FollowerProgress> reached) {
     return log.members()
