@@ -59,8 +59,9 @@ final class FamilyFilter {
   private long misses;
   private boolean wasAsked;
 
-  /** The builder's own. */
+  // The builder's own.
   private long missesAtLastBuild;
+  private long keysAtLastBuild;
 
   /**
    * @param spilling whose monitor is held from before {@link #add} until those rows are in the family
@@ -111,7 +112,8 @@ final class FamilyFilter {
   private void buildIfWorthwhile(ColumnFamilyHandle family, long missesNow) {
     try {
       KeyFilter present = complete;
-      long keys = shared.database.getLongProperty(family, "rocksdb.estimate-num-keys");
+      // Deletions can make the estimate far too low.
+      long keys = Math.max(keysAtLastBuild, shared.database.getLongProperty(family, "rocksdb.estimate-num-keys"));
       long capacity = 2 * keys + LEAST_CAPACITY;
       if ((present == null || present.isFull())
           && (missesNow - missesAtLastBuild) * KEYS_SCANNED_PER_MISS >= keys
@@ -128,6 +130,7 @@ final class FamilyFilter {
   /** A spill ends before the scan begins, or else adds its keys itself. */
   private void build(ColumnFamilyHandle family, KeyFilter filter) throws RocksDBException {
     shared.freeBytes.addAndGet(-filter.bytes());
+    keysAtLastBuild = 0;
     synchronized (spilling) {
       partial = filter;
     }
@@ -139,6 +142,7 @@ final class FamilyFilter {
         }
         byte[] key = rows.key();
         filter.add(key, 0, key.length);
+        keysAtLastBuild++;
       }
       // Damage ends an iteration just as the last row does.
       rows.status();

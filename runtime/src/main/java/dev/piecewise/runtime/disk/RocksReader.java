@@ -51,11 +51,18 @@ final class RocksReader implements AutoCloseable {
 
   /** The value, which is empty if there is none. */
   byte[] read(ColumnFamilyHandle family, Bytes key) {
+    // What has just been loaded says nothing about the device.
+    return read(family, key, !isSlow());
+  }
+
+  private byte[] read(ColumnFamilyHandle family, Bytes key, boolean isSample) {
     long startNanos = System.nanoTime();
     try {
       byte[] value = database.get(family, key.unwrap());
       long nanos = Math.min(System.nanoTime() - startNanos, LONGEST_SAMPLE_NANOS);
-      meanNanos.updateAndGet(mean -> mean + (nanos - mean) / SAMPLES);
+      if (isSample) {
+        meanNanos.addAndGet((nanos - meanNanos.get()) / SAMPLES);
+      }
       return value == null ? ABSENT : value;
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);
@@ -74,7 +81,7 @@ final class RocksReader implements AutoCloseable {
       loaders.execute(
           () -> {
             try {
-              read(family, key);
+              read(family, key, true);
               if (left.decrementAndGet() == 0) {
                 done.run();
               }
