@@ -4,6 +4,7 @@ import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Bounds.Limit;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search.Strategy;
+import dev.piecewise.checker.agent.WatchedThread;
 import dev.piecewise.checker.search.RareStates.Way;
 import dev.piecewise.checker.search.Scheduler.Weather;
 import dev.piecewise.checker.step.Counterexample;
@@ -33,7 +34,7 @@ final class RunBatch {
   private static final int STEPS_BETWEEN_TURNS = 256;
 
   /** Getting back to a rare state costs as much as a run, so several runs begin there. */
-  private static final int RUNS_PER_RESTART = 6;
+  static final int RUNS_PER_RESTART = 6;
 
   private static final int SHORTEST_RESTART = 16;
 
@@ -42,6 +43,9 @@ final class RunBatch {
 
   /** The share of runs that have no faults for a while at first. */
   private static final double SPARED = 0.6;
+
+  /** The share of restarts that begin at the edit, once a run has reached it. */
+  private static final double AT_THE_EDIT = 0.6;
 
   private static final double AFTERSHOCK = 0.5;
   private static final int LONGEST_AFTERSHOCK = 40;
@@ -59,6 +63,9 @@ final class RunBatch {
 
   /** One for each aspect of novelty. Empty if no run restarts. */
   private final List<RareStates> rare;
+
+  /** The states just after steps through edited lines, by the branches that they took there. */
+  private final RareStates edited = new RareStates();
 
   private long attempts;
   private long freshRuns;
@@ -82,6 +89,7 @@ final class RunBatch {
     for (long run = first; run < end && !owner.isOver(); run++) {
       checkSession.limitAcceptor();
       RareStates from = rare.isEmpty() ? null : rare.get(random.nextInt(rare.size()));
+      from = edited.size() > 0 && random.nextDouble() < AT_THE_EDIT ? edited : from;
       if (from != null && from.size() > 0 && restartedSteps < freshSteps) {
         restart(from.pick(random));
       } else {
@@ -210,6 +218,7 @@ final class RunBatch {
     }
     StateNovelty stateNovelty = rare.isEmpty() ? null : new StateNovelty(world);
     int lastRestart = way.origin() + stepsEach - Math.min(stepsEach / 4, 4 * SHORTEST_RESTART);
+    WatchedThread.takeProbesPassed();
     do {
       if (world.history().length() % STEPS_BETWEEN_TURNS == 0) {
         checkSession.resourceLimits.takeTurn();
@@ -284,6 +293,14 @@ final class RunBatch {
     long[] kinds = stateNovelty.after(steps.taken());
     for (int each = 0; each < kinds.length; each++) {
       rare.get(each).visit(kinds[each], attempts, way, spent);
+    }
+    long probes = checkSession.aims ? WatchedThread.takeProbesPassed() : 0;
+    if (probes != 0) {
+      edited.visit(
+          StepFeatures.mix(probes, kinds[StateNovelty.Aspect.CHANGE.ordinal()]),
+          attempts,
+          way,
+          spent);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.cache.ChangesSincePass;
 import dev.piecewise.checker.cache.ClassPath;
 import dev.piecewise.checker.cache.CodeFingerprints;
+import dev.piecewise.checker.cache.CodeHashes;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.cache.VerdictCache;
 import dev.piecewise.checker.coverage.CoverageHits;
@@ -37,14 +38,18 @@ final class CachedVerdicts {
   /** Null until it is needed: under --all, a search need not wait for it. */
   private CodeFingerprints codeFingerprints;
 
+  private CodeHashes codeHashes;
+
   CachedVerdicts(Path folder, Consumer<String> say) {
     verdictCache = new VerdictCache(folder);
     this.say = say;
   }
 
   private synchronized CodeFingerprints.Fingerprint fingerprintOf(Class<? extends Suite> suite) {
-    codeFingerprints =
-        codeFingerprints == null ? CodeFingerprints.ofThisProcess() : codeFingerprints;
+    if (codeFingerprints == null) {
+      codeHashes = verdictCache.codeHashes();
+      codeFingerprints = CodeFingerprints.ofThisProcess(codeHashes);
+    }
     return bySuite.computeIfAbsent(suite, codeFingerprints::of);
   }
 
@@ -98,6 +103,9 @@ final class CachedVerdicts {
       return;
     }
     try {
+      if (!codes.isEmpty()) {
+        verdictCache.keep(codeHashes);
+      }
       for (int index : codes.keySet()) {
         noteChanges(results.get(index), codes.get(index));
         verdictCache.learn(
@@ -120,6 +128,14 @@ final class CachedVerdicts {
           .flatMap(then -> ChangesSincePass.between(then, code, result.check(), codeFingerprints))
           .ifPresent(found -> changes.put(result.check().name(), found));
     }
+  }
+
+  /** The classes on which the suites of some checks are known to depend. */
+  Set<String> classesOf(List<Catalogue.Entry> entries) {
+    var classes = new HashSet<String>();
+    entries.forEach(
+        entry -> codeOf(entry).ifPresent(code -> classes.addAll(code.classes().keySet())));
+    return classes;
   }
 
   /** For a check that has failed, if it has ever passed here. */

@@ -28,7 +28,12 @@ public final class CoordinatorChecks implements Suite {
 
   @Override
   public List<Check> checks() {
-    return Stream.of(exhaustive(), deep(), admission(), List.of(DepartureCheck.check()), lengthy())
+    return Stream.of(
+            exhaustive(),
+            deep(),
+            admission(),
+            List.of(DepartureCheck.check(), SilentShardCheck.check()),
+            lengthy())
         .flatMap(List::stream)
         .toList();
   }
@@ -140,6 +145,10 @@ public final class CoordinatorChecks implements Suite {
             .reaches("three crashes", view -> view.crashes() >= 3)
             .reachesMark(COMMITTED, DECLINED, TRY_AGAIN, IN_DOUBT)
             .search(Search.deep(LOOSE, 1000, 300)),
+        CoordinatorScenario.large(CoordinatorWorkload.snapshots())
+            .refinement("refines.snapshots")
+            .reachesMark(COMMITTED, "found a part unchanged", "locked for a snapshot")
+            .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(0).mishaps(0), 2000, 400)),
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")
