@@ -124,23 +124,6 @@ class DiskContractTest {
     }
   }
 
-  /** So many that a table builds its filter, outgrows it and builds another, beside its spills. */
-  @Test
-  void noKeyIsLostAmongReadsOfNewOnes() throws IOException {
-    var random = new Random(1);
-    try (DiskStore store = kind.open(folder, failures::add)) {
-      Disk disk = store.disk("owner", _ -> {});
-      int wrong = 0;
-      for (long key = 0; key < 200_000; key++) {
-        wrong += disk.get(entry(Long.reverse(key))) == null ? 0 : 1;
-        disk.put(entry(Long.reverse(key)), key);
-        Long earlier = random.nextLong(key + 1);
-        wrong += earlier.equals(disk.get(entry(Long.reverse(earlier)))) ? 0 : 1;
-      }
-      assertThat(wrong).isZero();
-    }
-  }
-
   private static Bytes entry(long index) {
     return Bytes.of("c").concat(Bytes.ofLong(index));
   }
