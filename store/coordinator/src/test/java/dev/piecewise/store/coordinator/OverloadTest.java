@@ -26,6 +26,7 @@ class OverloadTest {
   void atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed(int capacity) {
     var sized = new Crowd(capacity);
     Stream users = sized.spreadFrom(0);
+    users.timesOut = true;
     users.perSecond = capacity / 2.0;
     sized.run(1);
     users.perSecond = 3 * capacity;
@@ -73,6 +74,7 @@ class OverloadTest {
     crowd.run(1);
     crowd.lockMillis[0] = 2;
     Stream hot = crowd.touching(0);
+    hot.timesOut = true;
     hot.perSecond = 1_500;
     crowd.run(8);
     assertThat(others.refused.size()).isZero();
@@ -111,6 +113,14 @@ class OverloadTest {
   }
 
   @Test
+  void aLoaderThatSendsFasterThanItIsServedIsNotRefused() {
+    Stream loader = running(2 * CAPACITY);
+    crowd.run(3);
+    assertThat(loader.refused).isEmpty();
+    assertThat(loader.served.size() / 3).isGreaterThan(CAPACITY * 85 / 100);
+  }
+
+  @Test
   void loadersThatSendTxnCallsAreNoOverloadEvenWhenMoreJoin() {
     var loaders = new ArrayList<>(crowd.loadingConnections(2_048));
     crowd.run(3);
@@ -135,7 +145,10 @@ class OverloadTest {
   @Test
   void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
     Stream modest = running(CAPACITY / 10.0);
-    Stream greedy = running(3 * CAPACITY);
+    Stream greedy = crowd.spreadFrom(0);
+    greedy.timesOut = true;
+    greedy.perSecond = 3 * CAPACITY;
+    crowd.run(1);
     crowd.run(2);
     crowd.run(2);
     assertThat(greedy.refused.size()).isPositive();
@@ -146,6 +159,7 @@ class OverloadTest {
   void norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong() {
     crowd.lockMillis[0] = 5;
     Stream greedy = crowd.touching(0);
+    greedy.timesOut = true;
     greedy.perSecond = 1_500;
     List<Stream> modest = crowd.connections(20, () -> crowd.touching(0));
     crowd.run(8);
