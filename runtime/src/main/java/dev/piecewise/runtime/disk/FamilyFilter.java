@@ -30,7 +30,8 @@ final class FamilyFilter {
     private final Consumer<Throwable> onFailure;
     private final AtomicLong freeBytes;
     private final ExecutorService builder =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("table-filter").daemon().factory());
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("table-filter").daemon().factory());
 
     Shared(RocksDB database, long bytes, Consumer<Throwable> onFailure) {
       this.database = database;
@@ -64,7 +65,8 @@ final class FamilyFilter {
   private long keysAtLastBuild;
 
   /**
-   * @param spilling whose monitor is held from before {@link #add} until those rows are in the family
+   * @param spilling whose monitor is held from before {@link #add} until those rows are in the
+   *     family
    */
   FamilyFilter(Shared shared, Object spilling) {
     this.shared = shared;
@@ -113,7 +115,10 @@ final class FamilyFilter {
     try {
       KeyFilter present = complete;
       // Deletions can make the estimate far too low.
-      long keys = Math.max(keysAtLastBuild, shared.database.getLongProperty(family, "rocksdb.estimate-num-keys"));
+      long keys =
+          Math.max(
+              keysAtLastBuild,
+              shared.database.getLongProperty(family, "rocksdb.estimate-num-keys"));
       long capacity = 2 * keys + LEAST_CAPACITY;
       if ((present == null || present.isFull())
           && (missesNow - missesAtLastBuild) * KEYS_SCANNED_PER_MISS >= keys

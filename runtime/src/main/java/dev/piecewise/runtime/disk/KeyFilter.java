@@ -40,7 +40,8 @@ final class KeyFilter implements PackedChanges.Visitor {
 
   void add(byte[] bytes, int keyAt, int keyLength) {
     long hash = hash(bytes, keyAt, keyLength);
-    if ((~words.getAndAccumulate(wordOf(hash), bitsOf(hash), (a, b) -> a | b) & bitsOf(hash)) != 0) {
+    if ((~words.getAndAccumulate(wordOf(hash), bitsOf(hash), (a, b) -> a | b) & bitsOf(hash))
+        != 0) {
       added.incrementAndGet();
     }
   }
@@ -61,7 +62,11 @@ final class KeyFilter implements PackedChanges.Visitor {
 
   /** A shift takes only the lowest six bits of its distance. */
   private static long bitsOf(long hash) {
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 18)) | (1L << (hash >>> 24));
+    return (1L << hash)
+        | (1L << (hash >>> 6))
+        | (1L << (hash >>> 12))
+        | (1L << (hash >>> 18))
+        | (1L << (hash >>> 24));
   }
 
   private static long hash(byte[] bytes, int at, int length) {

@@ -97,7 +97,10 @@ final class RocksRows {
     if (!shared.reader.isSlow()) {
       return false;
     }
-    List<Bytes> cold = keys.stream().filter(key -> findInMemory(key) == null && !shared.reader.isCached(family(), key)).toList();
+    List<Bytes> cold =
+        keys.stream()
+            .filter(key -> findInMemory(key) == null && !shared.reader.isCached(family(), key))
+            .toList();
     if (!cold.isEmpty()) {
       shared.reader.load(family(), cold, done);
     }
@@ -112,7 +115,9 @@ final class RocksRows {
       value = older.next().find(key);
     }
     // The filter comes last, since it has a table's keys only by the time that the table leaves.
-    return value != null || (filter.mayContain(key) && family() != null) ? value : RocksReader.ABSENT;
+    return value != null || (filter.mayContain(key) && family() != null)
+        ? value
+        : RocksReader.ABSENT;
   }
 
   synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {

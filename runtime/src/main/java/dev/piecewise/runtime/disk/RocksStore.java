@@ -35,7 +35,8 @@ import org.rocksdb.util.Environment;
 public final class RocksStore implements DiskStore {
   /**
    * @param cacheBytes for data, indexes and filters together
-   * @param memtableBytes for all the machines; their write-back tables take twice that of heap, and their filters up to that
+   * @param memtableBytes for all the machines; their write-back tables take twice that of heap, and
+   *     their filters up to that
    * @param flushPause the least time between flushes, which keeps their files from being tiny
    * @param claim whose it is; a database with another claim is refused
    */

@@ -127,8 +127,8 @@ final class RowArena {
   private void visit(int row, PackedChanges.Visitor visitor) {
     byte[] page = pageOf(row);
     int at = offsetOf(row);
-      visitor.row(
-          page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
+    visitor.row(
+        page, at + HEADER_BYTES, (int) INT.get(page, at), (int) INT.get(page, at + LENGTH_AT));
   }
 
   /** How much {@link #within} looks at. */

@@ -35,7 +35,8 @@ class FamilyFilterTest {
     var failures = new CopyOnWriteArrayList<Throwable>();
     var settings = new RocksStore.Settings(8 << 20, 2 << 20, Duration.ZERO, "test");
     int wrong = 0;
-    try (var store = new RocksStore(folder, settings, Codec.of(List.of(), List.of()), failures::add)) {
+    try (var store =
+        new RocksStore(folder, settings, Codec.of(List.of(), List.of()), failures::add)) {
       Disk disk = store.disk("owner", _ -> {});
       for (long number = 0; number < 200_000; number++) {
         wrong += disk.get(key(number)) == null ? 0 : 1;
