@@ -17,7 +17,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +55,7 @@ final class ShardLeader {
   private final LeaderRecovery recovery;
   private final ReconciliationHandler reconciliationHandler;
   private final ClockSkewHints clockSkewHints;
-  private final Duration patrolPeriod;
+  private final ParticipantSettings.Patience patience;
 
   /** Empty if ids are kept for ever. */
   private final Optional<RetentionSweeper> aging;
@@ -201,7 +200,7 @@ final class ShardLeader {
             outcomeSearch,
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
-    patrolPeriod = participantSettings.patience().patrol();
+    patience = participantSettings.patience();
   }
 
   void begin(Context context) {
@@ -249,7 +248,7 @@ final class ShardLeader {
   }
 
   boolean logsChanges() {
-    return writePipeline.changeLog().isOn();
+    return isServing() && writePipeline.changeLog().isOn();
   }
 
   boolean isAtRest() {
@@ -533,8 +532,7 @@ final class ShardLeader {
     boolean room =
         shardAdmission.hasRoomFor(pendingRequest, context)
             && (pendingRequest.isRead() || !splitSender.isBehind());
-    if (accepts(
-        pendingRequest.client, RowKeys.slotIn(pendingRequest.rows().getFirst()), room, context)) {
+    if (accepts(pendingRequest.client, pendingRequest.slot, room, context)) {
       shardAdmission.begin(pendingRequest);
       prepareHandler.expect(pendingRequest);
       start(pendingRequest, context);
@@ -582,7 +580,8 @@ final class ShardLeader {
   }
 
   private void start(RowTask rowTask, Context context) {
-    boolean hasNoVote = rowTask.votesOn().filter(newAttemptFilter::meet).isPresent();
+    Optional<AttemptId> attempt = rowTask.votesOn();
+    boolean hasNoVote = attempt.isPresent() && newAttemptFilter.meet(attempt.get());
     if (rowCache.enter(rowTask, hasNoVote)) {
       runOrFetch(rowTask, context);
     }
@@ -648,7 +647,9 @@ final class ShardLeader {
    */
   private void sendBatches(Context context) {
     batchesDue = false;
-    prepareHandler.advance(context);
+    if (prepareHandler.mayAdvance()) {
+      prepareHandler.advance(context);
+    }
     if (writePipeline.isUrgent()) {
       writePipeline.flush(context);
     }
@@ -672,9 +673,7 @@ final class ShardLeader {
     preparedTransactions.patrol(context);
     prepareHandler.patrol(context);
     commitStallDetector.patrol();
-    if (writePipeline.hasUnsentChanges()) {
-      writePipeline.flush(context);
-    }
+    writePipeline.patrol(patience.beforeLogging(), context);
   }
 
   /**
@@ -686,15 +685,21 @@ final class ShardLeader {
       prepareHandler.advance(context);
     }
     keyScans.advance(context);
-    largeValueLoader.advance(prepareHandler::mayNeedVote, context);
+    if (largeValueLoader.hasQueue()) {
+      largeValueLoader.advance(prepareHandler::mayNeedVote, context);
+    }
     context.nowHolds(
         Participant.MEMORY, shardAdmission.heldBytes() + largeValueLoader.awaitedBytes());
     // Nothing may be forgotten before all that is undecided is known.
     if (isServing()) {
       backupHandler.advance(context);
       voteGarbageCollector.keepTime(context);
-      aging.ifPresent(it -> it.keepTime(context));
-      uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
+      if (aging.isPresent()) {
+        aging.get().keepTime(context);
+      }
+      if (!uncertainOutcomes.isIdle()) {
+        uncertainOutcomes.nextPage().ifPresent(marking -> start(marking, context));
+      }
     }
     if (rowCache.hasRowsToLoad()) {
       rowCache.askTable(context);
@@ -714,7 +719,7 @@ final class ShardLeader {
             || largeValueLoader.hasQueue()
             || !preparedTransactions.undecided().isEmpty())) {
       patrolDue = true;
-      context.setTimer(LeaderTimer.PATROL, patrolPeriod);
+      context.setTimer(LeaderTimer.PATROL, patience.patrol());
     }
   }
 }
