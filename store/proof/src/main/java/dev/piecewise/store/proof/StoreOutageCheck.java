@@ -1,16 +1,16 @@
 package dev.piecewise.store.proof;
 
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.participant.Participant;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyStoreClient;
 import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.replication.Replica;
 import java.util.List;
 
@@ -52,7 +52,11 @@ final class StoreOutageCheck {
     return check.finishesDespite(
         outage,
         "the healthy nodes are served, and no key stays locked, while " + trouble,
-        view -> healthy.stream().allMatch(node -> isServed(view, node)) && NODES.stream().allMatch(node -> outage.stoppedNodes().contains(node) || holdsNoKey(view, node)));
+        view ->
+            healthy.stream().allMatch(node -> isServed(view, node))
+                && NODES.stream()
+                    .allMatch(
+                        node -> outage.stoppedNodes().contains(node) || holdsNoKey(view, node)));
   }
 
   private static boolean isServed(View view, int node) {
@@ -60,10 +64,12 @@ final class StoreOutageCheck {
   }
 
   private static boolean holdsNoKey(View view, int node) {
-  return StoreScenario.MAP.owners().stream().allMatch(it -> view.at(Shard.at(node, it.shard()), Participant.class).status().undecided() == 0);
-}
+    return StoreScenario.MAP.owners().stream()
+        .allMatch(
+            it -> view.at(Shard.at(node, it.shard()), Participant.class).status().undecided() == 0);
+  }
 
-private static boolean allAreTrusted(View view) {
+  private static boolean allAreTrusted(View view) {
     return view.all(Replica.class).stream()
         .allMatch(it -> it.hasStarted() && it.status().trusted());
   }

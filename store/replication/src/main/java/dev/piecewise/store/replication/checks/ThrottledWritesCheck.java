@@ -1,23 +1,23 @@
 package dev.piecewise.store.replication.checks;
 
-import dev.piecewise.machine.Actions;
-import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.checker.Bounds;
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.checker.Check;
-import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Interface;
-import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.machine.Machine;
-import dev.piecewise.machine.ModelContext;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Spontaneous;
+import dev.piecewise.store.contracts.log.Log;
+import dev.piecewise.store.contracts.log.model.AnyLogClient;
 import dev.piecewise.store.replication.ReplicationSettings.Retention;
 
 /**
- * A leader that slows its writes for a copy still commits them all, and in order. Tables report only
- * large chunks, which no other check has.
+ * A leader that slows its writes for a copy still commits them all, and in order. Tables report
+ * only large chunks, which no other check has.
  */
 final class ThrottledWritesCheck {
   private static final Interface<Object> REPORTER = Interface.of("chunk reporter", Object.class);
