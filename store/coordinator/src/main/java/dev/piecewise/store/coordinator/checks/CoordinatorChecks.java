@@ -210,7 +210,6 @@ public final class CoordinatorChecks implements Suite {
             .search(Search.deep(LOOSE, 600, 200)));
   }
 
-  /** The clock's readings make answers late, and prompt again. */
   private static List<Check> admission() {
     return List.of(
         CoordinatorScenario.small(CoordinatorWorkload.threeIncrements())
