@@ -13,3 +13,33 @@ The smallest cluster that answers it has 17 machines:
 - 4 shards × 3 on 12 one-core machines, with 62.5 million accounts, so 15.6 million on each. The other three shards stand for the other 255.
 - 4 one-core coordinators, and a machine of 4 cores for the load.
 - `bench --traffic hottest-share` sends only the requests that touch the hottest shard. `--via` sends them through the 4 coordinators, or else through all 16 nodes.
+
+### The first run: no
+
+At f9795eed, with the JVM options `PerMethodTrapLimit=1` and `-C1ProfileBranches`, on AMD EPYC virtual machines 1 ms apart. Founding took 47–61 s and 386 MB on each.
+The steps came in this order, after 90 s of warm-up, each of 20 s, through the 4 coordinators. The audit passed, and no leader changed.
+
+| Transfers offered a second | Committed | p50, ms | p99, ms | CPU of all nodes for a commit, µs |
+|---|---|---|---|---|
+| 1,800 | 1,748 | 31 | 420 | 1,546 |
+| 3,550 | 3,432; 3,425 | 204; 238 | 1,039; 1,195 | 951; 902 |
+| 200, the light load | 193 | 7.6 | 15 | 5,916 |
+| 3,550 | 3,442; 3,465 | 142; 214 | 788; 1,253 | 857; 914 |
+| 7,100 | 6,628 | 3,850 | Unanswered | 656 |
+
+**The core keeps up with its share, but at 50 to 80 times the light load's p99, where the floor is 3.** During the last two steps at 3,550:
+
+| Machine | User | System and interrupts | Stolen | Idle | TCP segments a second, in and out |
+|---|---|---|---|---|---|
+| The hottest leader | 38% | 39% | 17% | 5% | 7,600; 8,900 |
+| Another leader, with a third of the votes | 28% | 44% | 12% | 14% | 7,100; 8,400 |
+| A follower of the hottest | 9% | 12% | 5% | 75% | 1,100; 1,300 |
+| A coordinator | 20% | 41% | 12% | 24% | 9,800; 10,200 |
+
+Measured from outside, the machines used 70% of their 4 GiB in the median, and 81% at most. Their CPU was read from outside only after the load had ended.
+
+Of about 630,000 transfers in the whole run, the hottest leader made 280,000 requests wait for a key, held 205,000 votes back, and asked other shards to give up a younger holder 218,000 times.
+Those questions probably explain why a leader with a third of the votes has as many packets. The node's process took 116 s of that core, and the virtual network's own processes 95 s.
+So the suspect is the rule for debits at a floor, and the packets that it causes.
+
+A second run, with the hottest account made rich, was to separate the two. `bench` ended at once, and its message was not kept. Probably `--loaded` refused the used accounts.
