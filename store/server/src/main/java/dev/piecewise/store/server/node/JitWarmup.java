@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
@@ -30,11 +31,14 @@ import org.slf4j.LoggerFactory;
  * Has a new process run transactions on a scratch cluster inside itself, before it lets clients in.
  * Code that is not yet loaded and compiled is tens of times slower, and a busy cluster's clients
  * give a node its full share the moment that it listens.
+ *
+ * <p>The scratch cluster also stalls and loses a node. Compiled code is thrown away when it first
+ * meets a class or a case that has never run, and that must not be when a real node has a backlog.
  */
 final class JitWarmup {
   private static final Logger log = LoggerFactory.getLogger(JitWarmup.class);
 
-  /** In the data folder of a node that was busy. Any other had better start at once. */
+  /** In the data folder of a node that was busy. Any other of a small cluster starts at once. */
   private static final String WAS_BUSY = "was-busy";
 
   /**
@@ -45,7 +49,11 @@ final class JitWarmup {
 
   private static final long BUSY_REQUESTS = 10_000;
   private static final Duration TIME = Duration.ofSeconds(4);
-  private static final int NODES = 2;
+  private static final int LARGE_CLUSTER_SHARDS = 128;
+  private static final long LARGE_HEAP_BYTES = 3L << 29;
+  private static final Duration STALL = Duration.ofMillis(300);
+  private static final int BATCHES_IN_A_BACKLOG = 12;
+  private static final int NODES = 3;
   private static final int SHARDS = 8;
   private static final int ACCOUNTS = 1_000;
   private static final int TRANSFERS_AT_ONCE = 24;
@@ -68,13 +76,16 @@ final class JitWarmup {
   }
 
   /** A node serves just as correctly without, so nothing that goes wrong here is its concern. */
-  static void holdIfDue(Path data) {
+  static void runIfDue(ClusterConfig config, Path data) {
+    boolean isLarge =
+        config.shards() >= LARGE_CLUSTER_SHARDS
+            && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES;
     try {
-      if (Files.exists(data.resolve(WAS_BUSY)) && !held.getAndSet(true)) {
+      if ((isLarge || Files.exists(data.resolve(WAS_BUSY))) && !held.getAndSet(true)) {
         new JitWarmup().hold(data.resolve("rehearsal"));
       }
     } catch (IOException | StartRefused trouble) {
-      log.info("The rehearsal was cut short: {}", trouble.getMessage());
+      log.info("The warm-up was cut short: {}", trouble.getMessage());
     }
   }
 
@@ -96,30 +107,93 @@ final class JitWarmup {
                 clusterSecret,
                 _ -> {}));
       }
-      play(config.node(0).client(), endNanos);
+      play(config, nodes, endNanos);
     } finally {
       nodes.forEach(StoreNode::close);
       DurableFiles.erase(scratch);
     }
   }
 
-  private void play(Address door, long endNanos) throws IOException {
-    try (var socket = new Socket(door.resolve().getAddress(), door.port())) {
-      socket.setSoTimeout((int) TIME.toMillis());
-      var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
-      while (System.nanoTime() - endNanos < 0) {
-        composeScene();
-        socket.getOutputStream().write(commands.toString().getBytes(US_ASCII));
-        for (String line = ""; !line.equals("+PONG"); ) {
-          line = Optional.ofNullable(replies.readLine()).orElseThrow(EOFException::new);
-        }
-      }
+  private void play(ClusterConfig config, List<StoreNode> nodes, long endNanos) throws IOException {
+    long thirdNanos = (endNanos - System.nanoTime()) / 3;
+    long limitNanos = endNanos + TIME.toNanos() / 2;
+    try (var client = new ScratchClient(config.node(0).client(), limitNanos);
+        var other = new ScratchClient(config.node(1).client(), limitNanos)) {
+      transferUntil(endNanos - 2 * thirdNanos, client);
+
+      String backlog = batches(BATCHES_IN_A_BACKLOG);
+      nodes.forEach(node -> node.stall(STALL));
+      nodes.getLast().stall(STALL);
+      client.send(backlog.repeat(3));
+      other.send(backlog.repeat(3));
+      client.awaitReplies();
+      other.awaitReplies();
+
+      client.send(batches(2));
+      nodes.removeLast().close();
+      client.awaitReplies();
+      transferUntil(endNanos, client);
     }
   }
 
-  /** A few of the accounts are hot and short of money, so that requests wait and are declined. */
-  private void composeScene() {
+  private void transferUntil(long endNanos, ScratchClient client) throws IOException {
+    do {
+      client.send(batches(1));
+      client.awaitReplies();
+    } while (System.nanoTime() - endNanos < 0);
+  }
+
+  /** Sends pipelines, and ignores what the replies say. */
+  private static final class ScratchClient implements AutoCloseable {
+    private final Socket socket;
+    private final BufferedReader replies;
+    private final long limitNanos;
+
+    ScratchClient(Address address, long limitNanos) throws IOException {
+      this.limitNanos = limitNanos;
+      socket = new Socket(address.resolve().getAddress(), address.port());
+      replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+    }
+
+    /** The write blocks if the node stops reading, so it has a thread that a close ends. */
+    void send(String commands) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                socket.getOutputStream().write((commands + "PING\r\n").getBytes(US_ASCII));
+                return null;
+              }));
+    }
+
+    void awaitReplies() throws IOException {
+      for (String line = ""; !line.equals("+PONG"); ) {
+        long leftMillis = (limitNanos - System.nanoTime()) / 1_000_000;
+        socket.setSoTimeout((int) Math.max(1, leftMillis));
+        line = Optional.ofNullable(replies.readLine()).orElseThrow(EOFException::new);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+
+  private String batches(int count) {
     commands.setLength(0);
+    for (int batch = 0; batch < count; batch++) {
+      addTransfersAndReads();
+    }
+    add("MGET", account(), account());
+    add("MULTI");
+    add("INCRBY", account(), "50");
+    add("SET", account(), "100");
+    add("EXEC");
+    return commands.toString();
+  }
+
+  /** A few of the accounts are hot and short of money, so that requests wait and are declined. */
+  private void addTransfersAndReads() {
     for (int each = 0; each < TRANSFERS_AT_ONCE; each++) {
       String id =
           "t" + transfers++ + (each % 2 == 0 ? "" : "@" + (System.currentTimeMillis() + 1_000));
@@ -139,11 +213,6 @@ final class JitWarmup {
     }
     add("GET", account());
     add("GET", account());
-    add("MULTI");
-    add("INCRBY", account(), "50");
-    add("SET", account(), "100");
-    add("EXEC");
-    add("PING");
   }
 
   private String account() {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
@@ -273,7 +274,7 @@ public final class StoreNode implements AutoCloseable {
     generations.start(node, config.founding().id(), codec, onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
-    JitWarmup.holdIfDue(folder);
+    JitWarmup.runIfDue(config, folder);
     loadSampler.start(node);
     Address address = config.node(node.id()).client();
     adminCommands =
@@ -334,6 +335,11 @@ public final class StoreNode implements AutoCloseable {
     return new StartRefused(
         "Cannot listen for %s on %s: %s.".formatted(whom, address, Transport.explain(failure)),
         failure);
+  }
+
+  /** Keeps every loop from running for a while, as a pause of the process would. */
+  void stall(Duration time) {
+    node.eventLoops().forEach(loop -> loop.execute(() -> LockSupport.parkNanos(time.toNanos())));
   }
 
   void noteWork() throws IOException {
