@@ -75,13 +75,25 @@ final class JitWarmup {
     }
   }
 
+  static void runIfItWasBusy(Path data) {
+    if (Files.exists(data.resolve(WAS_BUSY))) {
+      runOnce(data);
+    }
+  }
+
+  /** Comes before the node's machines start, since it would disturb their first elections. */
+  static void runIfNewAndLarge(ClusterConfig config, Path data) {
+    if (config.shards() >= LARGE_CLUSTER_SHARDS
+        && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES
+        && !Files.exists(data.resolve(WAS_BUSY))) {
+      runOnce(data);
+    }
+  }
+
   /** A node serves just as correctly without, so nothing that goes wrong here is its concern. */
-  static void runIfDue(ClusterConfig config, Path data) {
-    boolean isLarge =
-        config.shards() >= LARGE_CLUSTER_SHARDS
-            && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES;
+  private static void runOnce(Path data) {
     try {
-      if ((isLarge || Files.exists(data.resolve(WAS_BUSY))) && !held.getAndSet(true)) {
+      if (!held.getAndSet(true)) {
         new JitWarmup().hold(data.resolve("rehearsal"));
       }
     } catch (IOException | StartRefused trouble) {

@@ -271,10 +271,11 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, OperatorToken token) {
+    JitWarmup.runIfNewAndLarge(config, folder);
     generations.start(node, config.founding().id(), codec, onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
-    JitWarmup.runIfDue(config, folder);
+    JitWarmup.runIfItWasBusy(folder);
     loadSampler.start(node);
     Address address = config.node(node.id()).client();
     adminCommands =
