@@ -66,7 +66,7 @@ final class IsolationRules {
           .ifPresent(
               claim ->
                   step.require(
-                      claimed.add(claim.id()) && !rows.containsKey(RowKeys.id(claim.id())),
+                      claimed.add(claim.id()) && isFree(rows.get(RowKeys.id(claim.id()))),
                       "an id that is held is free, and has one holder",
                       claim.id()));
     }
@@ -79,7 +79,12 @@ final class IsolationRules {
     }
   }
 
-  private static void checkKey(
+  /** An operator may mark an id while an attempt holds it. */
+private static boolean isFree(Object idRow) {
+return !(idRow instanceof ShardRow.OutcomeRecord it) || it.outcome().isUncertain();
+}
+
+private static void checkKey(
       Transition step, Holder holder, Bytes key, List<Holder> holders, VersionedValue cell) {
     long debits = 0;
     long credits = 0;

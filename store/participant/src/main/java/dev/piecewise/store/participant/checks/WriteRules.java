@@ -177,7 +177,9 @@ final class WriteRules {
             old,
             data);
       }
-      case ShardRow.OutcomeRecord id ->
+      // An operator may have listed it before the last crash.
+case ShardRow.OutcomeRecord id when id.outcome().isUncertain() -> {}
+case ShardRow.OutcomeRecord id ->
           step.require(
               old instanceof ShardRow.OutcomeRecord was
                   ? was.outcome().equals(id.outcome())
