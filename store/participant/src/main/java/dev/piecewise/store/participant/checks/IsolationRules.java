@@ -80,11 +80,11 @@ final class IsolationRules {
   }
 
   /** An operator may mark an id while an attempt holds it. */
-private static boolean isFree(Object idRow) {
-return !(idRow instanceof ShardRow.OutcomeRecord it) || it.outcome().isUncertain();
-}
+  private static boolean isFree(Object idRow) {
+    return !(idRow instanceof ShardRow.OutcomeRecord it) || it.outcome().isUncertain();
+  }
 
-private static void checkKey(
+  private static void checkKey(
       Transition step, Holder holder, Bytes key, List<Holder> holders, VersionedValue cell) {
     long debits = 0;
     long credits = 0;

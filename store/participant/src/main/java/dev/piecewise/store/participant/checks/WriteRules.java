@@ -178,8 +178,8 @@ final class WriteRules {
             data);
       }
       // An operator may have listed it before the last crash.
-case ShardRow.OutcomeRecord id when id.outcome().isUncertain() -> {}
-case ShardRow.OutcomeRecord id ->
+      case ShardRow.OutcomeRecord id when id.outcome().isUncertain() -> {}
+      case ShardRow.OutcomeRecord id ->
           step.require(
               old instanceof ShardRow.OutcomeRecord was
                   ? was.outcome().equals(id.outcome())
