@@ -187,6 +187,9 @@ public final class ClusterBootstrap {
   private Optional<ClusterConfig> awaitFounding(ClusterBinding own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
     requireClientPort();
+    if (own instanceof Prepared) {
+      JitWarmup.runIfLarge(config, folder);
+    }
     try (var _ = respondAs(own)) {
       String logged = "";
       while (!cancelled.getAsBoolean()) {

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 final class JitWarmup {
   private static final Logger log = LoggerFactory.getLogger(JitWarmup.class);
 
-  /** In the data folder of a node that was busy. Any other of a small cluster starts at once. */
+  /** In the data folder of a node that was busy. Any other had better restart at once. */
   private static final String WAS_BUSY = "was-busy";
 
   /**
@@ -81,11 +81,10 @@ final class JitWarmup {
     }
   }
 
-  /** Comes before the node's machines start, since it would disturb their first elections. */
-  static void runIfNewAndLarge(ClusterConfig config, Path data) {
+  /** For a founder that has yet to meet the others, so that no first election is disturbed. */
+  static void runIfLarge(ClusterConfig config, Path data) {
     if (config.shards() >= LARGE_CLUSTER_SHARDS
-        && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES
-        && !Files.exists(data.resolve(WAS_BUSY))) {
+        && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES) {
       runOnce(data);
     }
   }

@@ -271,7 +271,6 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, OperatorToken token) {
-    JitWarmup.runIfNewAndLarge(config, folder);
     generations.start(node, config.founding().id(), codec, onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
