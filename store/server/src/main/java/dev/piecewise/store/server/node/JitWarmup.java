@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import java.util.concurrent.FutureTask;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.node;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.FolderOwnership;
 import dev.piecewise.runtime.Node;
@@ -47,6 +46,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
