@@ -92,11 +92,17 @@ public final class BackupCommand implements Callable<Integer> {
         var router = new BackupRouter(cluster, secret, rate)) {
       print(copy(cluster.atlas().config(), router, writer));
       return Exit.HELD;
-    } catch (IOException | UncheckedIOException failure) {
-      throw new Exit(Exit.FAILED, "no backup was made: " + DurableFiles.explain(failure) + ".");
+    } catch (UncheckedIOException failure) {
+      throw failure(DurableFiles.explain(failure.getCause()));
+    } catch (IOException failure) {
+      throw failure(DurableFiles.explain(failure));
     } catch (InterruptedException _) {
-      throw new Exit(Exit.FAILED, "no backup was made: it was interrupted.");
+      throw failure("it was interrupted");
     }
+  }
+
+  private static Exit failure(String reason) {
+    return new Exit(Exit.FAILED, "no backup was made: " + reason + ".");
   }
 
   private BackupWriter occupy() {
@@ -114,7 +120,7 @@ public final class BackupCommand implements Callable<Integer> {
         return tryToCopy(config, router, writer);
       } catch (SubscriptionLost lost) {
         if (tries == MOST_TRIES) {
-          throw new Exit(Exit.FAILED, "no backup was made: " + lost.getMessage() + ".");
+          throw failure(lost.getMessage());
         }
         spec.commandLine().getErr().println("Beginning again: " + lost.getMessage() + ".");
       }

@@ -21,9 +21,14 @@ final class BackupConnections implements AutoCloseable {
   /** For the pace, a larger row counts as several. */
   static final int ROW_BYTES = 512;
 
-  private static final int PAGES_AT_ONCE = 4;
+  private static final int PAGES_AT_ONCE = 2;
   private static final int OTHER_QUERIES_AT_ONCE = 16;
   private static final Duration SILENCE = BackupRelay.WAIT.plusSeconds(2);
+
+  /** The pace rises over this time, since a node reads pages slowly until it has compiled the code. */
+  private static final Duration SLOW_START = Duration.ofSeconds(10);
+
+  private static final double FIRST_SHARE = 0.2;
 
   private final Address node;
   private final ClusterSecret secret;
@@ -33,7 +38,8 @@ final class BackupConnections implements AutoCloseable {
   /** By kind of query, so that those which wait for decisions do not hold up the changes. */
   private final Map<Class<?>, Semaphore> turns = new ConcurrentHashMap<>();
 
-  private long nextPageNanos = System.nanoTime();
+  private final long firstUseNanos = System.nanoTime();
+  private long nextPageNanos = firstUseNanos;
 
   /** After a failure the node is left alone for as long as that took, or each call would wait. */
   private volatile long avoidedUntilNanos = System.nanoTime();
@@ -60,8 +66,12 @@ final class BackupConnections implements AutoCloseable {
       }
       Thread.sleep(reserve(rows));
       String answer = call(command);
-      reserve(Math.max(0, answer.length() / ROW_BYTES - rows));
-      return BackupRelay.replyIn(answer);
+      Optional<Backup.Reply> reply = BackupRelay.replyIn(answer);
+      int read = reply.map(Backup.Reply::answer).orElse(null) instanceof Backup.Page page ? page.rows().size() : 0;
+      // The last page of a shard is short, but so is one of deleted keys, which costs as much as any.
+      int charged = Math.max(Math.max(read, rows / 4), answer.length() / ROW_BYTES);
+      reserve(charged - rows);
+      return reply;
     } finally {
       turn.release();
     }
@@ -71,7 +81,8 @@ final class BackupConnections implements AutoCloseable {
   private synchronized Duration reserve(int rows) {
     long now = System.nanoTime();
     long wait = Math.max(0, nextPageNanos - now);
-    nextPageNanos = now + wait + Duration.ofSeconds(rows).dividedBy(rowsPerSecond).toNanos();
+    double share = Math.clamp((double) (now - firstUseNanos) / SLOW_START.toNanos(), FIRST_SHARE, 1);
+    nextPageNanos = now + wait + (long) (Duration.ofSeconds(rows).toNanos() / (share * rowsPerSecond));
     return Duration.ofNanos(wait);
   }
 

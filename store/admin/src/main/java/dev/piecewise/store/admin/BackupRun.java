@@ -21,7 +21,10 @@ final class BackupRun {
   /** How long a shard goes on logging changes for a backup that has died. */
   private static final Duration LEASE = Duration.ofMinutes(1);
 
-  private static final Duration IDLE_PAUSE = Duration.ofMillis(200);
+  /** Between two reads of a change log that was at its end: while pages are copied, and after. */
+  private static final Duration COPYING_POLL = Duration.ofSeconds(1);
+
+  private static final Duration FINAL_POLL = Duration.ofMillis(200);
   private static final Duration UNSUBSCRIBE_LIMIT = Duration.ofSeconds(3);
 
   /** A shard commits nothing while it reads a page, so pages are small. */
@@ -65,7 +68,8 @@ final class BackupRun {
       while (protocol.phase() != BackupProtocol.Phase.DONE) {
         for (Call call : protocol.callsAfter(lastSent)) {
           lastSent = call.number();
-          var _ = exchanges.submit(() -> exchange(call));
+          Duration poll = protocol.phase() == BackupProtocol.Phase.COPYING ? COPYING_POLL : FINAL_POLL;
+          var _ = exchanges.submit(() -> exchange(call, poll));
         }
         accept(exchanges.take().get(), sink);
       }
@@ -78,9 +82,9 @@ final class BackupRun {
     }
   }
 
-  private Exchange exchange(Call call) throws InterruptedException {
+  private Exchange exchange(Call call, Duration poll) throws InterruptedException {
     if (call.idle()) {
-      Thread.sleep(IDLE_PAUSE);
+      Thread.sleep(poll);
     }
     return router
         .ask(subscriber, call.number(), call.slot(), call.query(), timeout)

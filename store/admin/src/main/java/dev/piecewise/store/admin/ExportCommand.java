@@ -57,11 +57,17 @@ public final class ExportCommand implements Callable<Integer> {
               }
             });
       }
-    } catch (IOException | UncheckedIOException failure) {
-      throw new Exit(
-          Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
+    } catch (UncheckedIOException failure) {
+      throw incomplete(failure.getCause());
+    } catch (IOException failure) {
+      throw incomplete(failure);
     }
     return Exit.HELD;
+  }
+
+  private static Exit incomplete(IOException failure) {
+      return new Exit(
+          Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
   }
 
   private static void print(Bytes key, Bytes value, JsonGenerator out) {
