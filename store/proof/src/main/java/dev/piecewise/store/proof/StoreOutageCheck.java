@@ -6,9 +6,11 @@ import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.AnyStoreClient;
 import dev.piecewise.store.contracts.store.model.StorePieces;
+import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.replication.Replica;
 import java.util.List;
 
@@ -49,12 +51,22 @@ final class StoreOutageCheck {
   private static Check despite(Check check, Outage outage, String trouble, List<Integer> healthy) {
     return check.finishesDespite(
         outage,
-        "the other nodes' requests have their outcomes while " + trouble,
-        view -> healthy.stream().allMatch(node -> isServed(view, node)));
+        "the healthy nodes are served, and no key stays locked, while " + trouble,
+        view ->
+            healthy.stream().allMatch(node -> isServed(view, node))
+                && NODES.stream()
+                    .allMatch(
+                        node -> outage.stoppedNodes().contains(node) || holdsNoKey(view, node)));
   }
 
   private static boolean isServed(View view, int node) {
     return view.at(Store.CLIENT.at(node), AnyStoreClient.class).unanswered() == 0;
+  }
+
+  private static boolean holdsNoKey(View view, int node) {
+    return StoreScenario.MAP.owners().stream()
+        .allMatch(
+            it -> view.at(Shard.at(node, it.shard()), Participant.class).status().undecided() == 0);
   }
 
   private static boolean allAreTrusted(View view) {
