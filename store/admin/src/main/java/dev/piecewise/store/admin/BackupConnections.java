@@ -25,7 +25,9 @@ final class BackupConnections implements AutoCloseable {
   private static final int OTHER_QUERIES_AT_ONCE = 16;
   private static final Duration SILENCE = BackupRelay.WAIT.plusSeconds(2);
 
-  /** The pace rises over this time, since a node reads pages slowly until it has compiled the code. */
+  /**
+   * The pace rises over this time, since a node reads pages slowly until it has compiled the code.
+   */
   private static final Duration SLOW_START = Duration.ofSeconds(10);
 
   private static final double FIRST_SHARE = 0.2;
@@ -67,8 +69,12 @@ final class BackupConnections implements AutoCloseable {
       Thread.sleep(reserve(rows));
       String answer = call(command);
       Optional<Backup.Reply> reply = BackupRelay.replyIn(answer);
-      int read = reply.map(Backup.Reply::answer).orElse(null) instanceof Backup.Page page ? page.rows().size() : 0;
-      // The last page of a shard is short, but so is one of deleted keys, which costs as much as any.
+      int read =
+          reply.map(Backup.Reply::answer).orElse(null) instanceof Backup.Page page
+              ? page.rows().size()
+              : 0;
+      // The last page of a shard is short, but so is one of deleted keys, which costs as much as
+      // any.
       int charged = Math.max(Math.max(read, rows / 4), answer.length() / ROW_BYTES);
       reserve(charged - rows);
       return reply;
@@ -81,8 +87,10 @@ final class BackupConnections implements AutoCloseable {
   private synchronized Duration reserve(int rows) {
     long now = System.nanoTime();
     long wait = Math.max(0, nextPageNanos - now);
-    double share = Math.clamp((double) (now - firstUseNanos) / SLOW_START.toNanos(), FIRST_SHARE, 1);
-    nextPageNanos = now + wait + (long) (Duration.ofSeconds(rows).toNanos() / (share * rowsPerSecond));
+    double share =
+        Math.clamp((double) (now - firstUseNanos) / SLOW_START.toNanos(), FIRST_SHARE, 1);
+    nextPageNanos =
+        now + wait + (long) (Duration.ofSeconds(rows).toNanos() / (share * rowsPerSecond));
     return Duration.ofNanos(wait);
   }
 

@@ -68,7 +68,8 @@ final class BackupRun {
       while (protocol.phase() != BackupProtocol.Phase.DONE) {
         for (Call call : protocol.callsAfter(lastSent)) {
           lastSent = call.number();
-          Duration poll = protocol.phase() == BackupProtocol.Phase.COPYING ? COPYING_POLL : FINAL_POLL;
+          Duration poll =
+              protocol.phase() == BackupProtocol.Phase.COPYING ? COPYING_POLL : FINAL_POLL;
           var _ = exchanges.submit(() -> exchange(call, poll));
         }
         accept(exchanges.take().get(), sink);

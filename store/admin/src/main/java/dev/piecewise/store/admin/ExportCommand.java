@@ -66,8 +66,8 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static Exit incomplete(IOException failure) {
-      return new Exit(
-          Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
+    return new Exit(
+        Exit.FAILED, "the export is incomplete: " + DurableFiles.explain(failure) + ".");
   }
 
   private static void print(Bytes key, Bytes value, JsonGenerator out) {
