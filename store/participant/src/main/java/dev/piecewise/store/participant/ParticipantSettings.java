@@ -60,9 +60,10 @@ public record ParticipantSettings(
    * @param betweenResolves the longest gap between two askings, which doubles up to this
    * @param beforeRefusing until a request that waits for its keys is refused. After twice as many,
    *     a leader that commits nothing says that there is none
+   * @param openQuestions how many a silent shard is asked in each of the longest gaps between askings
    */
   public record Patience(
-      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
+      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing, int openQuestions) {}
 
   /**
    * The pace of the copy that a split begins with.
@@ -114,7 +115,7 @@ public record ParticipantSettings(
     Duration forgettingPeriod = Collections.min(List.of(Duration.ofSeconds(5), kept.dividedBy(3)));
     return new ParticipantSettings(
         new Limits(8_192, 64L << 20, 1_024, 256 << 10, 256, 4_096, INLINE_BYTES, 64 << 10),
-        new Patience(Duration.ofMillis(25), 8, 16, 20),
+        new Patience(Duration.ofMillis(25), 8, 16, 20, 4),
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         forgettingPeriod,
         Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))),

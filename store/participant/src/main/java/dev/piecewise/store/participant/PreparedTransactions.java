@@ -59,6 +59,7 @@ final class PreparedTransactions {
   private final FollowerRelay.Sender relay;
   private final ParticipantSettings.Patience patience;
   private final boolean appeals;
+  private final VoteQueryBudget queryBudget;
   private final SortedMap<AttemptId, Holder> holders = new TreeMap<>();
 
   /** The seats below {@code seats} that nobody has. */
@@ -87,7 +88,7 @@ final class PreparedTransactions {
     int gap;
 
     int patrolsLeft;
-    int directAskingsLeft = DIRECT_ASKINGS;
+    int askings;
 
     /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
     boolean orphaned;
@@ -133,6 +134,7 @@ final class PreparedTransactions {
     this.shardAdmission = shardAdmission;
     this.relay = relay;
     patience = participantSettings.patience();
+    queryBudget = new VoteQueryBudget(patience);
     appeals = participantSettings.upkeep().isPresent();
   }
 
@@ -255,6 +257,11 @@ final class PreparedTransactions {
     if (holder == null) {
       return;
     }
+    if (holders.isEmpty()) {
+      queryBudget.clear();
+    } else if (holder.gap > 0) {
+      queryBudget.cancel(attemptId, holder.pendingRequest.slots);
+    }
     // A deposed leader may have declined what its successor voted for.
     if (commit && holder.pendingRequest.voteRow.vote().orElseThrow() instanceof Vote.Yes) {
       commit(holder, context);
@@ -281,6 +288,7 @@ final class PreparedTransactions {
 
   /** A decline waits for all the votes just as a yes does, so that all were true together. */
   void heard(PeerShard.VoteReport voteReport, Context context) {
+    answeredBy(voteReport.slot(), context);
     AttemptId attemptId = voteReport.attempt();
     Holder holder = holders.get(attemptId);
     if (holder == null) {
@@ -296,7 +304,8 @@ final class PreparedTransactions {
   }
 
   /** A deposed leader may hear this in a healthy cluster, so it only takes note. */
-  void heardForgotten(AttemptId attemptId, Context context) {
+  void heardForgotten(AttemptId attemptId, int slot, Context context) {
+    answeredBy(slot, context);
     Holder holder = holders.get(attemptId);
     if (holder != null && !holder.orphaned) {
       context.mark("found an orphaned attempt");
@@ -345,6 +354,7 @@ final class PreparedTransactions {
   }
 
   void patrol(Context context) {
+    askDeferred(queryBudget.patrol(), context);
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {
       deferredVoteReplies.patrol(holder.pendingRequest);
@@ -452,24 +462,48 @@ final class PreparedTransactions {
     boolean leaderOnly = holder.gap == 0 && holder.pendingRequest.wounded;
     holder.gap = Math.clamp(2L * holder.gap, 1, patience.betweenResolves());
     holder.waitFor(holder.gap);
-    boolean relayed = holder.directAskingsLeft == 0;
-    holder.directAskingsLeft -= relayed ? 0 : 1;
+    holder.askings = Math.min(holder.askings, DIRECT_ASKINGS) + 1;
     if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
     PendingRequest pendingRequest = holder.pendingRequest;
     for (int slot : pendingRequest.slots) {
       if (slot != pendingRequest.subtransaction.slot() && !holder.peerVotes.containsKey(slot)) {
-        PeerShard.Message resolve =
-            question(pendingRequest, slot, relayed, context.self(PeerShard.SHARD));
-        ShardMap.Owner peer = slotOwnership.map().ownerOf(slot);
-        for (int node : leaderOnly ? peer.nodes().subList(0, 1) : peer.nodes()) {
-          writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), resolve);
-        }
-        if (relayed) {
-          relay.ask(peer, asker -> question(pendingRequest, slot, true, asker), context);
-        }
+        ask(holder, slot, leaderOnly, context);
       }
+    }
+  }
+
+  private void answeredBy(int slot, Context context) {
+    askDeferred(queryBudget.answeredBy(slotOwnership.map().ownerOf(slot).shard()), context);
+  }
+
+  private void askDeferred(List<VoteQueryBudget.Question> questions, Context context) {
+    for (VoteQueryBudget.Question question : questions) {
+      if (shardAdmission.hasRoomToResolve()) {
+        ask(holders.get(question.attempt()), question.slot(), false, context);
+      }
+    }
+  }
+
+  /** A wound's first question is outside the budget, since an older attempt waits for it. */
+  private void ask(Holder holder, int slot, boolean leaderOnly, Context context) {
+    PendingRequest pendingRequest = holder.pendingRequest;
+    ShardMap.Owner peer = slotOwnership.map().ownerOf(slot);
+    if (!leaderOnly
+        && !queryBudget.admit(
+            peer.shard(), new VoteQueryBudget.Question(pendingRequest.attemptId, slot))) {
+      context.mark("deferred a question to a silent shard");
+      return;
+    }
+    boolean relayed = holder.askings > DIRECT_ASKINGS;
+    PeerShard.Message resolve =
+        question(pendingRequest, slot, relayed, context.self(PeerShard.SHARD));
+    for (int node : leaderOnly ? peer.nodes().subList(0, 1) : peer.nodes()) {
+      writePipeline.sendOnceDurable(PeerShard.at(node, peer.shard()), resolve);
+    }
+    if (relayed) {
+      relay.ask(peer, asker -> question(pendingRequest, slot, true, asker), context);
     }
   }
 }

@@ -336,7 +336,7 @@ final class ShardLeader {
         }
       }
       case PeerShard.Forgotten forgotten ->
-          preparedTransactions.heardForgotten(forgotten.attempt(), context);
+          preparedTransactions.heardForgotten(forgotten.attempt(), forgotten.slot(), context);
       case PeerShard.Settled settled -> voteGarbageCollector.heard(settled);
       case PeerShard.Rerouted _, PeerShard.Relocated _ -> {}
     }

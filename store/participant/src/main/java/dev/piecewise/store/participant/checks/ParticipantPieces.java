@@ -41,7 +41,7 @@ public final class ParticipantPieces {
   public static final ParticipantSettings TIGHT =
       new ParticipantSettings(
           new ParticipantSettings.Limits(8, 1 << 20, 2, 200, 1, 1, INLINE_BYTES, 1),
-          new ParticipantSettings.Patience(ANY, 2, 2, 6),
+          new ParticipantSettings.Patience(ANY, 2, 2, 6, 2),
           new ParticipantSettings.Copying(2, 200, 400, 1, Duration.ZERO, ANY),
           ANY,
           Optional.empty());
@@ -70,7 +70,7 @@ public final class ParticipantPieces {
   public static ParticipantSettings plain(int requests) {
     return new ParticipantSettings(
         new ParticipantSettings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES, 1 << 20),
-        new ParticipantSettings.Patience(ANY, 1, 1, 2),
+        new ParticipantSettings.Patience(ANY, 1, 1, 2, 2),
         new ParticipantSettings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
         ANY,
         Optional.empty());
