@@ -27,6 +27,7 @@ import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
 import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.ModelContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -53,6 +55,7 @@ public final class World extends StateView {
     final AddressOwner home;
     MachineState machineState;
     final List<EnabledStep> own = new ArrayList<>();
+    Map<StepInput.Act, Consumer<ModelContext>> offers;
     int lastQuestion;
 
     /** Those of the running machine. Null until its first step. */
@@ -413,7 +416,13 @@ public final class World extends StateView {
     } else {
       handlerEffects =
           HandlerRun.run(
-              closedSystem, resident.home, resident.machineState, stepInput, choices, false);
+              closedSystem,
+              resident.home,
+              resident.machineState,
+              stepInput,
+              choices,
+              false,
+              resident.offers);
     }
     InFlightMessage asked = handlerEffects.lastRemote();
     if (asked != null) {
@@ -509,7 +518,9 @@ public final class World extends StateView {
           (MachineState) resident.machineState.freeze(closedSystem, resident.home).thaw();
     }
     resident.own.clear();
-    for (StepInput stepInput : resident.machineState.ownInputs(closedSystem, resident.home)) {
+    resident.offers = resident.machineState.offers(closedSystem, resident.home);
+    for (StepInput stepInput :
+        resident.machineState.ownInputs(closedSystem, resident.home, resident.offers.keySet())) {
       resident.own.add(
           new EnabledStep(
               stepInput, resident.home, resident.home.address().node(), resident.home.part()));
