@@ -70,7 +70,7 @@ public final class ParticipantPieces {
   public static ParticipantSettings plain(int requests) {
     return new ParticipantSettings(
         new ParticipantSettings.Limits(requests, 1 << 20, 64, 1 << 20, 1, 0, INLINE_BYTES, 1 << 20),
-        new ParticipantSettings.Patience(ANY, 1, 1, 2, 2),
+        new ParticipantSettings.Patience(ANY, 1, 1, 2, 4),
         new ParticipantSettings.Copying(64, 1 << 20, 1 << 20, 1, Duration.ZERO, ANY),
         ANY,
         Optional.empty());
