@@ -63,7 +63,14 @@ public record ParticipantSettings(
    * @param openQuestions how many a silent shard is asked in each of the longest gaps between askings
    */
   public record Patience(
-      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing, int openQuestions) {}
+      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing, int openQuestions) {
+    /**
+     * Until a decision is logged by itself. On a busy shard the next vote takes it along sooner.
+     */
+    int beforeLogging() {
+      return beforeResolving / 4;
+    }
+  }
 
   /**
    * The pace of the copy that a split begins with.

@@ -11,13 +11,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each kind of fault in turn, on 96 processes in eight racks and under an audited ledger. It takes
- * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 24.
+ * about 40 GiB. PIECEWISE_TEST_NODES names another multiple of 8. Its last verdict fails while B230
+ * of the README's known issues is open.
  */
 @Tag("long")
 class LargeClusterTest {
@@ -29,6 +31,7 @@ class LargeClusterTest {
   private static final int SHARDS = NODES / 4;
 
   @TempDir Path dir;
+  private final SoftAssertions atTheEnd = new SoftAssertions();
   private TestCluster cluster;
   private Background ledger;
 
@@ -47,6 +50,7 @@ class LargeClusterTest {
       play("a shard restarts beside one that is out", this::restartBesideAnOutage);
       play("a power cut, after which a rack stays away", this::cutThePower);
       ledger.stopAndAudit();
+      atTheEnd.assertAll();
     }
   }
 
@@ -120,16 +124,25 @@ class LargeClusterTest {
 
     awaitOnlyOut(List.of(out.id()));
     ledger.awaitCommits();
-    assertThat(awaitOnlyOut(List.of(out.id())).blocked())
+    atTheEnd
+        .assertThat(awaitOnlyOut(List.of(out.id())).blocked())
         .as("no attempt is begun on a shard that is out")
         .allMatch(blocked::contains);
     System.out.printf("%d votes were blocked%n", blocked.size());
   }
 
-  private void cutThePower() throws InterruptedException {
+  private void cutThePower() throws Exception {
     Status before = cluster.await("all is well", Status::allHealthy);
     List<Integer> rack = rackOf(before.shards().getLast().replicas().getLast());
     cluster.killAll();
+    var folder = new ClusterFolder(dir);
+    Heap heap = NodeProcess.heapFor(folder, NODES, SHARDS, NODES - rack.size());
+    for (int node = 0; node < NODES; node++) {
+      if (!rack.contains(node)) {
+        new NodeProcess(folder, node).spawn(2, heap, LocalCluster.Tenure.UNTIL_STOPPED);
+      }
+    }
+    // These only wait until the nodes answer.
     IntStream.range(0, NODES).filter(node -> !rack.contains(node)).forEach(cluster::start);
     awaitOnlyOut(
         before.shards().stream()
