@@ -60,10 +60,15 @@ public record ParticipantSettings(
    * @param betweenResolves the longest gap between two askings, which doubles up to this
    * @param beforeRefusing until a request that waits for its keys is refused. After twice as many,
    *     a leader that commits nothing says that there is none
-   * @param openQuestions how many a silent shard is asked in each of the longest gaps between askings
+   * @param openQuestions how many a silent shard is asked in each of the longest gaps between
+   *     askings
    */
   public record Patience(
-      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing, int openQuestions) {
+      Duration patrol,
+      int beforeResolving,
+      int betweenResolves,
+      int beforeRefusing,
+      int openQuestions) {
     /**
      * Until a decision is logged by itself. On a busy shard the next vote takes it along sooner.
      */

@@ -3,17 +3,13 @@ package dev.piecewise.store.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.TransactionAge;
-import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +42,8 @@ class SilentShardTest {
   }
 
   private void prepare(int number) {
-    List<Op> ops = List.of(new Op.Add(Bytes.of("{a}" + number), 1), new Op.Add(Bytes.of("{b}" + number), 1));
+    List<Op> ops =
+        List.of(new Op.Add(Bytes.of("{a}" + number), 1), new Op.Add(Bytes.of("{b}" + number), 1));
     List<Subtransaction> parts = store.cut(Optional.empty(), ops);
     var attemptId = new AttemptId(0, 0, number);
     List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();

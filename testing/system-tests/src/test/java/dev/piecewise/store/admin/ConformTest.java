@@ -45,7 +45,12 @@ class ConformTest {
       cluster.run("up", "--record", "all").succeeds();
       try (var load = new Background(cluster)) {
         load.awaitCommits();
-        int leader = cluster.await("shard 0 has a leader", it -> it.shards().getFirst().leader() != null).shards().getFirst().leader();
+        int leader =
+            cluster
+                .await("shard 0 has a leader", it -> it.shards().getFirst().leader() != null)
+                .shards()
+                .getFirst()
+                .leader();
         cluster.kill(leader);
         load.awaitCommits();
         cluster.start(leader);
