@@ -34,11 +34,11 @@ class SilentShardTest {
     int replicas = 3;
     assertThat(simulation.sent(PeerShard.QueryVote.class))
         .isPositive()
-        .isLessThanOrEqualTo(2 * periods * replicas * settings.patience().openQuestions());
+        .isLessThanOrEqualTo(2L * periods * replicas * settings.patience().openQuestions());
 
     simulation.cutLinks.clear();
     simulation.runFor(Duration.ofMillis(500));
-    assertThat(simulation.marked("resolved to commit")).isEqualTo(2 * ATTEMPTS);
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(2L * ATTEMPTS);
   }
 
   private void prepare(int number) {
