@@ -38,3 +38,5 @@ More passes lock less, but a read that fails them all holds up its connection fo
 
 The first version sent plain `Read`s. The new check `store.rollback.unlocked-reads` found half a transfer in 24 s. A shard that has gone on from an old disk refuses attempts that name a shard with which it has yet to compare logs,
 and a plain read names none. So a part is a `JointRead`, which names the others. The planted bug `unchecked-shard-joins-a-read` is that version.
+
+`conform` then rejected a real cluster's answers after a split. One model stands for a parent and its children, and it filed reads by attempt, so it took the child's part for a copy of the parent's. It now files each part by its slot.

@@ -7,6 +7,7 @@ import dev.piecewise.machine.SpillableMap;
 import dev.piecewise.machine.SpillableMaps;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.model.ShardModel;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,12 @@ final class OpenQueries {
     doubted = spillableMaps.create();
   }
 
+  /** The model's name for the read that this answers, if it answers one. */
+  AttemptId nameOf(Shard.Voted answer) {
+    AttemptId part = ShardModel.jointReadName(answer.attempt(), answer.slot());
+    return has(part) ? part : answer.attempt();
+  }
+
   boolean has(AttemptId query) {
     return open.containsKey(query);
   }
@@ -65,11 +72,13 @@ final class OpenQueries {
     AttemptId latest = justTook.isEmpty() ? null : justTook.remove(replica);
     switch (recordedStep.message()) {
       case Shard.Read read -> took(read.attempt(), read.client(), replica);
-      case Shard.JointRead(var read, _) -> took(read.attempt(), read.client(), replica);
+      case Shard.JointRead(var read, _) ->
+          took(
+              ShardModel.jointReadName(read.attempt(), read.part().slot()), read.client(), replica);
       case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
       case Shard.Scan scan -> took(scan.attempt(), scan.client(), replica);
       case Shard.Count count -> took(count.attempt(), count.client(), replica);
-      case Shard.Voted voted -> close(voted.attempt(), replica, false, giveUp);
+      case Shard.Voted voted -> close(nameOf(voted), replica, false, giveUp);
       case Shard.Keys keys -> close(keys.attempt(), replica, false, giveUp);
       case Shard.Counted counted -> close(counted.attempt(), replica, false, giveUp);
       case Shard.Leader(_, int node, int leader) when leader != node ->

@@ -187,12 +187,14 @@ final class ShardGuide implements Guide<ShardModel> {
   public void explain(RecordedStep sent, ModelControl<ShardModel> lineage) {
     Ref<?> to = sent.to();
     switch (sent.message()) {
-      case Shard.Voted(AttemptId read, _, Vote vote, LogDependency position)
-          when queries.has(read) ->
-          lineage.take(
-              vote == Vote.Refused.BUSY
-                  ? ModelAction.of("be too busy for " + read, read).choosing(position.shard())
-                  : ModelAction.of("answer " + read, read).choosing(vote, position.shard()));
+      case Shard.Voted answer when queries.has(queries.nameOf(answer)) -> {
+        AttemptId read = queries.nameOf(answer);
+        int shard = answer.position().shard();
+        lineage.take(
+            answer.vote() == Vote.Refused.BUSY
+                ? ModelAction.of("be too busy for " + read, read).choosing(shard)
+                : ModelAction.of("answer " + read, read).choosing(answer.vote(), shard));
+      }
       case Shard.Voted(AttemptId attemptId, int slot, Vote vote, LogDependency position) ->
           tell(
               to,
@@ -271,6 +273,7 @@ final class ShardGuide implements Guide<ShardModel> {
       ModelControl<ShardModel> lineage) {
     if (lineage.model().voteOn(part).isEmpty()) {
       queries.requireNotGivenUp(part.attempt());
+      queries.requireNotGivenUp(ShardModel.jointReadName(part.attempt(), part.slot()));
       if (!refused) {
         cast(part, lineage);
       }

@@ -67,11 +67,11 @@ final class ModelQueries {
     }
   }
 
-  void add(Shard.Read read, boolean served) {
-    Query query = open.computeIfAbsent(read.attempt(), _ -> new Query(read, read.client(), null));
+  void add(AttemptId name, Shard.Read read, boolean served) {
+    Query query = open.computeIfAbsent(name, _ -> new Query(read, read.client(), null));
     query.copies++;
     query.served |= served;
-    readsByKey.add(read.part(), read.attempt(), query);
+    readsByKey.add(read.part(), name, query);
   }
 
   void add(AttemptId name, Shard.Request request, Ref<Shard.Reply> client, ModelScan modelScan) {
@@ -118,7 +118,7 @@ final class ModelQueries {
     for (AttemptId name : actions.among(AttemptId.class, open.keySet())) {
       Query query = open.get(name);
       if (query.request instanceof Shard.Read read) {
-        offerRead(actions, read, query.answers, splitLineage);
+        offerRead(actions, name, read, query.answers, splitLineage);
       } else {
         offerSurvey(actions, name, splitLineage, shardContents);
       }
@@ -126,11 +126,16 @@ final class ModelQueries {
   }
 
   private void offerRead(
-      Actions actions, Shard.Read read, List<Vote> answers, SplitLineage splitLineage) {
-    AttemptId name = read.attempt();
+      Actions actions,
+      AttemptId name,
+      Shard.Read read,
+      List<Vote> answers,
+      SplitLineage splitLineage) {
+
     int slot = read.part().slot();
     BiFunction<Vote, Context, Shard.Reply> voted =
-        (vote, it) -> new Shard.Voted(name, slot, vote, splitLineage.anyPosition(slot, it));
+        (vote, it) ->
+            new Shard.Voted(read.attempt(), slot, vote, splitLineage.anyPosition(slot, it));
     if (!answers.isEmpty()) {
       actions.will("answer " + name, it -> answer(name, voted.apply(it.choose(answers), it), it));
     }

@@ -142,6 +142,11 @@ public final class ShardModel implements SharedModel<Object> {
     return ModelRecoveryPoints.answering(fetcher, shard);
   }
 
+  /** What its steps call one part of a joint read, since a lineage may be asked for several. */
+  public static AttemptId jointReadName(AttemptId attemptId, int slot) {
+    return new AttemptId(-1 - slot, attemptId.origin(), attemptId.number());
+  }
+
   public int ownerOf(int slot) {
     return splitLineage.ownerOf(slot).shard;
   }
@@ -271,11 +276,9 @@ public final class ShardModel implements SharedModel<Object> {
           decide(modelVote, commit);
         }
       }
-      case Shard.Read read -> {
-        modelQueries.add(read, serves(modelShard, read.part().slots(), read.client()));
-        modelQueries.lookFor(read.attempt(), this::certainVote);
-      }
-      case Shard.JointRead joint -> take(joint.read(), modelShard, node);
+      case Shard.Read read -> read(read.attempt(), read, modelShard);
+      case Shard.JointRead(var read, _) ->
+          read(jointReadName(read.attempt(), read.part().slot()), read, modelShard);
       case Shard.Expire expire -> {
         modelShard.deadlines.add(expire.untilMillis());
         take(expire.lookup(), modelShard, node);
@@ -289,6 +292,11 @@ public final class ShardModel implements SharedModel<Object> {
       case Shard.Probe(var client) ->
           modelHints.owe(client, new Shard.Leader(modelShard.shard, node, node));
     }
+  }
+
+  private void read(AttemptId name, Shard.Read read, ModelShard modelShard) {
+    modelQueries.add(name, read, serves(modelShard, read.part().slots(), read.client()));
+    modelQueries.lookFor(name, this::certainVote);
   }
 
   private void take(PeerShard.Message message, ModelShard modelShard) {
