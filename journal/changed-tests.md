@@ -888,7 +888,7 @@ and that is the promise which the patch's header names.
 
 | Test | Change | How strict it is |
 |---|---|---|
-| In `OverloadTest`: `atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed`, `aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut`, `itIsTheGreedyClientThatIsRefusedAndNotTheModestOne` and `norIsTheModestOneRefused…` | The overloading stream `timesOut` | The copies add work, and count as neither served nor refused. The tests no longer demand early refusals for a client that never resends, and failed without this change. `aLoaderThatSendsFasterThanItIsServedIsNotRefused` demands the opposite |
+| In `OverloadTest`: `atThreeTimesCapacityTheExcessIsRefusedEarlyAndTheRestIsServed`, `aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut`, `itIsTheGreedyClientThatIsRefusedAndNotTheModestOne` and `norIsTheModestOneRefused…` | The overloading stream `timesOut` | The copies add work, and count as neither served nor refused. The tests no longer demand early refusals for a client that never resends, and failed without this change. `aLoaderThatSendsFasterThanItIsServedIsNotRefused` demands the opposite. After an independent review, the last three also run with a client that never resends, and demand the same for the other clients |
 # Loops that own their links
 
 | Test | Change | Why it is as strict |

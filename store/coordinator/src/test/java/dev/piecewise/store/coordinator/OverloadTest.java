@@ -67,14 +67,15 @@ class OverloadTest {
     assertThat(users.refused.size()).isZero();
   }
 
-  @Test
-  void aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHotShardIsServedAtItsOwnPaceAndShutsNobodyOut(boolean timesOut) {
     Stream others = crowd.spreadFrom(1);
     others.perSecond = CAPACITY / 4.0;
     crowd.run(1);
     crowd.lockMillis[0] = 2;
     Stream hot = crowd.touching(0);
-    hot.timesOut = true;
+    hot.timesOut = timesOut;
     hot.perSecond = 1_500;
     crowd.run(8);
     assertThat(others.refused.size()).isZero();
@@ -82,7 +83,9 @@ class OverloadTest {
     assertThat(others.refused.size()).isZero();
     assertThat(percentile(others.served, 99)).isLessThan(20);
     assertThat(hot.served.size() / 2).isGreaterThan(400);
-    assertThat(percentile(hot.served, 50)).isLessThan(120);
+    if (timesOut) {
+assertThat(percentile(hot.served, 50)).isLessThan(120);
+}
   }
 
   @Test
@@ -142,28 +145,34 @@ class OverloadTest {
     assertThat(loaders).allMatch(loader -> !loader.served.isEmpty());
   }
 
-  @Test
-  void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIsTheGreedyClientThatIsRefusedAndNotTheModestOne(boolean timesOut) {
     Stream modest = running(CAPACITY / 10.0);
     Stream greedy = crowd.spreadFrom(0);
-    greedy.timesOut = true;
+    greedy.timesOut = timesOut;
     greedy.perSecond = 3 * CAPACITY;
     crowd.run(1);
     crowd.run(2);
     crowd.run(2);
-    assertThat(greedy.refused.size()).isPositive();
+    if (timesOut) {
+assertThat(greedy.refused.size()).isPositive();
+}
     assertThat(modest.refused.size()).isZero();
   }
 
-  @Test
-  void norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsTheModestOneRefusedWhereAllIsSoSlowThatItsFewCallsWaitLong(boolean timesOut) {
     crowd.lockMillis[0] = 5;
     Stream greedy = crowd.touching(0);
-    greedy.timesOut = true;
+    greedy.timesOut = timesOut;
     greedy.perSecond = 1_500;
     List<Stream> modest = crowd.connections(20, () -> crowd.touching(0));
     crowd.run(8);
-    assertThat(greedy.refused).isNotEmpty();
+    if (timesOut) {
+assertThat(greedy.refused).isNotEmpty();
+}
     for (Stream connection : modest) {
       assertThat(connection.refused).isEmpty();
       assertThat(percentile(connection.served, 50)).isGreaterThan(300);

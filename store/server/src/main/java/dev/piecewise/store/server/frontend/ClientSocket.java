@@ -227,13 +227,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     // A client that does not read is held back by its connection, and not given more to read.
     requestBacklog.limitTo(channel.isWritable() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
-    for (RespRequest respRequest; !saidGoodbye && (respRequest = reader.next(in)) != null; ) {
+    for (RespRequest respRequest; !saidGoodbye && (respRequest = nextToParse(in)) != null; ) {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
-          if (requestBacklog.shed(parsedRequest)) {
-            hasRefused = true;
-            clientSession.requests().shed(words, (Call) parsedRequest);
+          if (requestBacklog.isShedding() && parsedRequest instanceof Call call && call.mayOverlap()) {
+            requestBacklog.refuse(Refusal.of(call));
+            noteRefusals(words, Refusal.of(call), 1);
           } else {
             add(words, parsedRequest, RequestReader.weight(words));
           }
@@ -247,6 +247,27 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 PROBLEM_BYTES);
       }
     }
+  }
+
+  /** Parsing would be most of a refusal's cost, and a backlog comes round ten times a second. */
+  private RespRequest nextToParse(ByteBuf in) {
+    if (requestBacklog.isShedding()) {
+      int[] counts = new int[Refusal.ALL.size()];
+      for (int kind; (kind = reader.skipOneOf(Refusal.USUAL_COMMANDS, in)) >= 0; counts[kind]++) {
+        requestBacklog.refuse(Refusal.ALL.get(kind));
+      }
+      for (int kind = 0; kind < counts.length; kind++) {
+        if (counts[kind] > 0) {
+          noteRefusals(List.of(Refusal.USUAL_COMMANDS.get(kind)), Refusal.ALL.get(kind), counts[kind]);
+        }
+      }
+    }
+    return reader.next(in);
+  }
+
+  private void noteRefusals(List<Bytes> words, Refusal refusal, int count) {
+    hasRefused = true;
+    clientSession.requests().shed(words, refusal.problem(), count);
   }
 
   @Override
@@ -419,10 +440,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(RespReply respReply, ByteBuf out) {
     clientSession.requests().answered(respReply);
-    List<RespReply> refusals = requestBacklog.answered(respReply);
+    List<Refusal> refusals = requestBacklog.answered(respReply);
     writer.write(respReply, out);
-    for (RespReply refusal : refusals) {
-      writer.write(refusal, out);
+    for (Refusal refusal : refusals) {
+      refusal.writeTo(out);
     }
   }
 

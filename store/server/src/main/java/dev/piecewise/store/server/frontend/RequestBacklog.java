@@ -36,7 +36,7 @@ final class RequestBacklog {
     final long arrivedMillis;
 
     /** The replies to the requests that came straight after it, and were refused. */
-    List<RespReply> refusalsAfter = List.of();
+    List<Refusal> refusalsAfter = List.of();
 
     Entry(ParsedRequest request, long bytes, long arrivedMillis) {
       this.arrivedMillis = arrivedMillis;
@@ -72,25 +72,21 @@ final class RequestBacklog {
   }
 
   /**
-   * Refuses a TXN or a read if too many requests are unanswered, and returns whether it did.
-   * Clients that resend can offer many times what a cluster commits. If all of that were kept until
-   * earlier replies had left, the collector's pauses alone would keep the overload going. A refusal
-   * is only a reference.
+   * Whether a TXN or a read is to be refused now. Clients that resend can offer many times what a
+   * cluster commits. If all of that were kept until earlier replies had left, the collector's pauses
+   * alone would keep the overload going.
    */
-  boolean shed(ParsedRequest request) {
-    if (!share.isShed()
-        || size() < share.unanswered()
-        || insideMulti
-        || !(request instanceof Call call && call.mayOverlap())) {
-      return false;
-    }
+  boolean isShedding() {
+    return share.isShed() && size() >= share.unanswered() && !insideMulti;
+  }
+
+  void refuse(Refusal refusal) {
     refusals++;
     Entry last = (withSocket.isEmpty() ? withConnection : withSocket).getLast();
     if (last.refusalsAfter.isEmpty()) {
       last.refusalsAfter = new ArrayList<>();
     }
-    last.refusalsAfter.add(ErrorReplies.refusalOf(call));
-    return true;
+    last.refusalsAfter.add(refusal);
   }
 
   /** Dates the requests that are added from now on. */
@@ -131,7 +127,7 @@ final class RequestBacklog {
   }
 
   /** Notes the reply to the oldest request, and returns the refusals that must follow it. */
-  List<RespReply> answered(RespReply respReply) {
+  List<Refusal> answered(RespReply respReply) {
     Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
     bytes -= entry.bytes;
     wideRequests -= isWide(entry.request) ? 1 : 0;

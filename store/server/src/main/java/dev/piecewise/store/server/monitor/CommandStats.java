@@ -71,31 +71,31 @@ public final class CommandStats {
     if (reply instanceof RespReply.Problem) {
       command.failed().increment();
     }
-    countReply(command, reply);
+    countReply(command, reply, 1);
   }
 
-  void shed(OfCommand command, RespReply refusal) {
-    command.shed().increment();
-    countReply(command, refusal);
+  void shed(OfCommand command, RespReply refusal, int count) {
+    command.shed().add(count);
+    countReply(command, refusal, count);
   }
 
-  private void countReply(OfCommand command, RespReply reply) {
+  private void countReply(OfCommand command, RespReply reply, int count) {
     boolean isTransaction = command.name().equals("txn");
     if (reply instanceof RespReply.Problem(String text)) {
-      countFirstWord(errors, text);
+      countFirstWord(errors, text, count);
       if (isTransaction) {
-        countFirstWord(outcomes, text);
+        countFirstWord(outcomes, text, count);
       }
     } else if (isTransaction) {
-      countFirstWord(outcomes, reply instanceof RespReply.Status(String text) ? text : "COMMITTED");
+      countFirstWord(outcomes, reply instanceof RespReply.Status(String text) ? text : "COMMITTED", count);
     }
   }
 
-  private static void countFirstWord(Map<String, LongAdder> counts, String text) {
+  private static void countFirstWord(Map<String, LongAdder> counts, String text, int count) {
     int space = text.indexOf(' ');
     counts
         .computeIfAbsent(space < 0 ? text : text.substring(0, space), _ -> new LongAdder())
-        .increment();
+        .add(count);
   }
 
   public long calls() {

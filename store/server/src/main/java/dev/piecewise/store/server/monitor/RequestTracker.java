@@ -88,9 +88,9 @@ public final class RequestTracker {
     activeNanos = entry.receivedNanos;
   }
 
-  /** Notes a call that was refused for overload, instead of being received. */
-  public void shed(List<Bytes> words, Call call) {
-    monitor.commands().shed(monitor.commands().of(words), ErrorReplies.refusalOf(call));
+  /** Notes calls that were refused for overload, instead of being received. */
+  public void shed(List<Bytes> words, RespReply refusal, int count) {
+    monitor.commands().shed(monitor.commands().of(words), refusal, count);
   }
 
   /** Notes the reply to the oldest request. */

@@ -60,6 +60,16 @@ public final class RequestReader {
     return respRequest;
   }
 
+  /**
+   * Consumes the next request, allocating nothing, if it is small, whole and has one of these names.
+   *
+   * @param names of lower-case letters
+   * @return the index of its name, or -1 if nothing was consumed
+   */
+  public int skipOneOf(List<Bytes> names, ByteBuf in) {
+    return wordsLeft == 0 && lineLength == 0 ? small.skipOneOf(names, in) : -1;
+  }
+
   /** The memory taken by the request that is not yet whole. */
   public long heldBytes() {
     int unclaimed = word == null ? 0 : wordLength - word.length;

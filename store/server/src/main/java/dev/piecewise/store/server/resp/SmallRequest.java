@@ -19,10 +19,7 @@ final class SmallRequest {
 
   /** Null, with nothing consumed, if the next request is of any other kind. */
   RespRequest read(ByteBuf in) {
-    end = Math.min(in.readableBytes(), MOST_BYTES);
-    position = 0;
-    in.getBytes(in.readerIndex(), bytes, 0, end);
-    int count = length('*');
+    int count = begin(in);
     if (count <= 0) {
       return null;
     }
@@ -38,6 +35,43 @@ final class SmallRequest {
     }
     in.skipBytes(position);
     return new RespRequest.Words(List.of(words));
+  }
+
+  /** See {@link RequestReader#skipOneOf}. */
+  int skipOneOf(List<Bytes> names, ByteBuf in) {
+    int count = begin(in);
+    int found = UNUSUAL;
+    for (int index = 0; index < count; index++) {
+      int length = length('$');
+      int from = position;
+      position += length;
+      if (length == UNUSUAL || !skipLineEnd()) {
+        return UNUSUAL;
+      }
+      for (int name = 0; index == 0 && name < names.size(); name++) {
+        found = spells(names.get(name).unwrap(), from, length) ? name : found;
+      }
+    }
+    if (found != UNUSUAL) {
+      in.skipBytes(position);
+    }
+    return found;
+  }
+
+  private boolean spells(byte[] lowerCase, int from, int length) {
+    boolean isEqual = length == lowerCase.length;
+    for (int index = 0; isEqual && index < length; index++) {
+      isEqual = (bytes[from + index] | ('a' - 'A')) == lowerCase[index];
+    }
+    return isEqual;
+  }
+
+  /** Returns the number of words. */
+  private int begin(ByteBuf in) {
+    end = Math.min(in.readableBytes(), MOST_BYTES);
+    position = 0;
+    in.getBytes(in.readerIndex(), bytes, 0, end);
+    return length('*');
   }
 
   private int length(char type) {

@@ -67,6 +67,24 @@ class SheddingTest {
   }
 
   @Test
+  void requestsThatAreRefusedUnparsedKeepTheirPlacesWhereverTheInputIsCut() {
+    String input =
+        array("txn id ADD a 1") + array("GET a") + array("GETSET b 1") + array("Get a") + array("TXN.STATUS id");
+    for (int cut = 1; cut < input.length(); cut++) {
+      send(TXN + TXN + input.substring(0, cut));
+      send(input.substring(cut));
+      for (int rests = 0; rests < 2; rests++) {
+        channel.advanceTimeBy(1, TimeUnit.SECONDS);
+        channel.runScheduledPendingTasks();
+      }
+      assertThat(passedOn).hasSize(3 * cut);
+      List.of("first", "second", "third").forEach(this::answer);
+      assertThat(replies())
+          .containsExactly("+first", "+second", TRY_AGAIN, "-REFUSED", "+third", "-REFUSED", TRY_AGAIN);
+    }
+  }
+
+  @Test
   void nothingIsRefusedInsideMulti() {
     send(TXN + TXN + "MULTI\r\nGET a\r\n" + TXN + "EXEC\r\nGET a\r\n");
     assertThat(passedOn).hasSize(6).endsWith(Call.Control.EXEC);
@@ -102,6 +120,15 @@ class SheddingTest {
     answer("second");
     assertThat(channel.config().isAutoRead()).isTrue();
     assertThat(replies()).containsExactly("+first", "+second");
+  }
+
+  private static String array(String command) {
+    String[] words = command.split(" ", -1);
+    var text = new StringBuilder("*" + words.length + "\r\n");
+    for (String word : words) {
+      text.append("$" + word.length() + "\r\n" + word + "\r\n");
+    }
+    return text.toString();
   }
 
   private void pass(SocketProtocol.Input input) {

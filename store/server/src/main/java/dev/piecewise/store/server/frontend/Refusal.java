@@ -1,0 +1,43 @@
+package dev.piecewise.store.server.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.resp.RespReply;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** A socket's reply to a request beyond its share. There may be a million of these a second. */
+enum Refusal {
+  OF_A_TRANSACTION("txn", ErrorReplies.TRY_AGAIN),
+  OF_A_READ("get", ErrorReplies.REFUSED);
+
+  static final List<Refusal> ALL = List.of(values());
+
+  /** In the same order, the commands that are refused by their names alone. */
+  static final List<Bytes> USUAL_COMMANDS = ALL.stream().map(it -> Bytes.of(it.command)).toList();
+
+  private final String command;
+  private final String text;
+  private final String line;
+
+  Refusal(String command, RespReply.Problem problem) {
+    this.command = command;
+    this.text = problem.text();
+    this.line = "-" + text + "\r\n";
+  }
+
+  static Refusal of(Call call) {
+    return call instanceof Call.Concurrent ? OF_A_TRANSACTION : OF_A_READ;
+  }
+
+  RespReply.Problem problem() {
+    return new RespReply.Problem(text);
+  }
+
+  void writeTo(ByteBuf out) {
+    out.writeCharSequence(line, US_ASCII);
+  }
+}
