@@ -84,8 +84,8 @@ class OverloadTest {
     assertThat(percentile(others.served, 99)).isLessThan(20);
     assertThat(hot.served.size() / 2).isGreaterThan(400);
     if (timesOut) {
-assertThat(percentile(hot.served, 50)).isLessThan(120);
-}
+      assertThat(percentile(hot.served, 50)).isLessThan(120);
+    }
   }
 
   @Test
@@ -156,8 +156,8 @@ assertThat(percentile(hot.served, 50)).isLessThan(120);
     crowd.run(2);
     crowd.run(2);
     if (timesOut) {
-assertThat(greedy.refused.size()).isPositive();
-}
+      assertThat(greedy.refused.size()).isPositive();
+    }
     assertThat(modest.refused.size()).isZero();
   }
 
@@ -171,8 +171,8 @@ assertThat(greedy.refused.size()).isPositive();
     List<Stream> modest = crowd.connections(20, () -> crowd.touching(0));
     crowd.run(8);
     if (timesOut) {
-assertThat(greedy.refused).isNotEmpty();
-}
+      assertThat(greedy.refused).isNotEmpty();
+    }
     for (Stream connection : modest) {
       assertThat(connection.refused).isEmpty();
       assertThat(percentile(connection.served, 50)).isGreaterThan(300);

@@ -231,7 +231,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ParsedRequest parsedRequest = shared.commands().parse(words);
-          if (requestBacklog.isShedding() && parsedRequest instanceof Call call && call.mayOverlap()) {
+          if (requestBacklog.isShedding()
+              && parsedRequest instanceof Call call
+              && call.mayOverlap()) {
             requestBacklog.refuse(Refusal.of(call));
             noteRefusals(words, Refusal.of(call), 1);
           } else {
@@ -258,7 +260,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       }
       for (int kind = 0; kind < counts.length; kind++) {
         if (counts[kind] > 0) {
-          noteRefusals(List.of(Refusal.USUAL_COMMANDS.get(kind)), Refusal.ALL.get(kind), counts[kind]);
+          noteRefusals(
+              List.of(Refusal.USUAL_COMMANDS.get(kind)), Refusal.ALL.get(kind), counts[kind]);
         }
       }
     }

@@ -3,7 +3,6 @@ package dev.piecewise.store.server.frontend;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -73,8 +72,8 @@ final class RequestBacklog {
 
   /**
    * Whether a TXN or a read is to be refused now. Clients that resend can offer many times what a
-   * cluster commits. If all of that were kept until earlier replies had left, the collector's pauses
-   * alone would keep the overload going.
+   * cluster commits. If all of that were kept until earlier replies had left, the collector's
+   * pauses alone would keep the overload going.
    */
   boolean isShedding() {
     return share.isShed() && size() >= share.unanswered() && !insideMulti;

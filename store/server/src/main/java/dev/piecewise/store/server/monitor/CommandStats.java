@@ -87,7 +87,8 @@ public final class CommandStats {
         countFirstWord(outcomes, text, count);
       }
     } else if (isTransaction) {
-      countFirstWord(outcomes, reply instanceof RespReply.Status(String text) ? text : "COMMITTED", count);
+      countFirstWord(
+          outcomes, reply instanceof RespReply.Status(String text) ? text : "COMMITTED", count);
     }
   }
 

@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Wait;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;

@@ -61,7 +61,8 @@ public final class RequestReader {
   }
 
   /**
-   * Consumes the next request, allocating nothing, if it is small, whole and has one of these names.
+   * Consumes the next request, allocating nothing, if it is small, whole and has one of these
+   * names.
    *
    * @param names of lower-case letters
    * @return the index of its name, or -1 if nothing was consumed

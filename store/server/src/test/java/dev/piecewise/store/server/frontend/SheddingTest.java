@@ -69,7 +69,11 @@ class SheddingTest {
   @Test
   void requestsThatAreRefusedUnparsedKeepTheirPlacesWhereverTheInputIsCut() {
     String input =
-        array("txn id ADD a 1") + array("GET a") + array("GETSET b 1") + array("Get a") + array("TXN.STATUS id");
+        array("txn id ADD a 1")
+            + array("GET a")
+            + array("GETSET b 1")
+            + array("Get a")
+            + array("TXN.STATUS id");
     for (int cut = 1; cut < input.length(); cut++) {
       send(TXN + TXN + input.substring(0, cut));
       send(input.substring(cut));
@@ -80,7 +84,8 @@ class SheddingTest {
       assertThat(passedOn).hasSize(3 * cut);
       List.of("first", "second", "third").forEach(this::answer);
       assertThat(replies())
-          .containsExactly("+first", "+second", TRY_AGAIN, "-REFUSED", "+third", "-REFUSED", TRY_AGAIN);
+          .containsExactly(
+              "+first", "+second", TRY_AGAIN, "-REFUSED", "+third", "-REFUSED", TRY_AGAIN);
     }
   }
 
