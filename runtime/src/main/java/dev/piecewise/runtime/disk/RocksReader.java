@@ -24,7 +24,7 @@ final class RocksReader implements AutoCloseable {
   /** A read from the page cache takes a third of this, and one from a device more. */
   private static final long SLOW_NANOS = 60_000;
 
-  /** A read counts for no more, since the thread may merely have been descheduled. */
+  /** A read counts for no more, so that one alone changes nothing. */
   private static final long LONGEST_SAMPLE_NANOS = 1_000_000;
 
   private static final int SAMPLES = 64;
@@ -61,7 +61,8 @@ final class RocksReader implements AutoCloseable {
       byte[] value = database.get(family, key.unwrap());
       long nanos = Math.min(System.nanoTime() - startNanos, LONGEST_SAMPLE_NANOS);
       if (isSample) {
-        meanNanos.addAndGet((nanos - meanNanos.get()) / SAMPLES);
+        long waited = nanos >= SLOW_NANOS && DeviceReads.sinceLastAsked() ? nanos : 0;
+        meanNanos.addAndGet((waited - meanNanos.get()) / SAMPLES);
       }
       return value == null ? ABSENT : value;
     } catch (RocksDBException e) {
