@@ -34,14 +34,21 @@ final class WireOutput {
 
   void varint(long number) {
     ensureRoom(LONGEST_VARINT_BYTES);
-    byte[] bytes = array;
-    int at = length;
-    long rest = number;
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      bytes[at++] = (byte) (rest | 0x80);
+    if ((number & ~0x7fL) == 0) {
+      array[length++] = (byte) number;
+    } else {
+      longVarint(number);
     }
-    bytes[at] = (byte) rest;
-    length = at + 1;
+  }
+
+  /** With no loop, whose end the processor would mispredict. It may scribble past its own end. */
+  private void longVarint(long number) {
+    int bytes = (Long.SIZE + 6 - Long.numberOfLeadingZeros(number)) / 7;
+    WireInput.WORD.set(array, length, Long.expand(number, WireInput.DIGITS) | ~WireInput.DIGITS);
+    array[length + Long.BYTES] = (byte) (number >>> 56);
+    array[length + Long.BYTES + 1] = 1;
+    length += bytes;
+    array[length - 1] &= 0x7f;
   }
 
   void signed(long number) {
