@@ -2,19 +2,11 @@ package dev.piecewise.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 
 /** Reads the wire format from part of an array, and throws {@link MalformedValue} if it is not. */
 final class WireInput {
-  static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  /** The bits of eight bytes of a varint that hold its number. */
-  static final long DIGITS = 0x7f7f_7f7f_7f7f_7f7fL;
-
   private final byte[] array;
   private final int end;
   private int position;
@@ -77,19 +69,7 @@ final class WireInput {
 
   long varint() {
     long number = 0;
-    int shift = 0;
-    if (end - position >= Long.BYTES) {
-      long word = (long) WORD.get(array, position);
-      long ends = ~word & ~DIGITS;
-      number = Long.compress(word & (ends ^ (ends - 1)), DIGITS);
-      if (ends != 0) {
-        position += Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
-        return number;
-      }
-      position += Long.BYTES;
-      shift = 56;
-    }
-    for (int at = position; at < end && shift < Long.SIZE; shift += 7) {
+    for (int at = position, shift = 0; at < end && shift < Long.SIZE; shift += 7) {
       byte next = array[at++];
       number |= (next & 0x7fL) << shift;
       if (next >= 0) {

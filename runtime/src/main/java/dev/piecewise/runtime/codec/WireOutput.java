@@ -34,21 +34,14 @@ final class WireOutput {
 
   void varint(long number) {
     ensureRoom(LONGEST_VARINT_BYTES);
-    if ((number & ~0x7fL) == 0) {
-      array[length++] = (byte) number;
-    } else {
-      longVarint(number);
+    byte[] bytes = array;
+    int at = length;
+    long rest = number;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      bytes[at++] = (byte) (rest | 0x80);
     }
-  }
-
-  /** With no loop, whose end the processor would mispredict. It may scribble past its own end. */
-  private void longVarint(long number) {
-    int bytes = (Long.SIZE + 6 - Long.numberOfLeadingZeros(number)) / 7;
-    WireInput.WORD.set(array, length, Long.expand(number, WireInput.DIGITS) | ~WireInput.DIGITS);
-    array[length + Long.BYTES] = (byte) (number >>> 56);
-    array[length + Long.BYTES + 1] = 1;
-    length += bytes;
-    array[length - 1] &= 0x7f;
+    bytes[at] = (byte) rest;
+    length = at + 1;
   }
 
   void signed(long number) {
