@@ -19,6 +19,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Placement | [The directory and its hosts](placement.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Disk marks](disk-marks.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) · [Uncertain outcomes](uncertain-outcomes.md) |
 | The front door | [A connection](connection.md) · [Pipelines](pipelining.md) · [Merging across shards again](merged-pipelines.md) · [Answering within 2 s](request-deadlines.md) |
 | The runtime | [Threads and links](runtime-threads.md) · [The shared log](shared-log.md) · [RocksDB](table-storage.md) · [A write-back table](write-back.md) · [Loading](loading.md) · [The codec](codec.md) · [Type numbers and versions](type-numbers.md) · [How a stored record may change](schema-evolution.md) · [Founding](founding.md) · [The id of a founding](founding-id.md) · [Peer names](peer-names.md) · [The witness's files](witness-files.md) |
+| What storage costs | [A cheaper log, codec and table](cheaper-storage.md) |
 | Faults and bad input | [Damaged disks](damage.md) · [What status may call healthy](status.md) · [Monitoring](monitoring.md) · [Stopping on SIGTERM](graceful-stop.md) · [Followers that lag](laggards.md) · [Budgets in bytes](byte-budgets.md) · [Hostile peers](hostile-peers.md) · [Fuzzing](fuzzing.md) |
 | Speed | [What the witness and dated ids cost](cost-of-the-witness.md) · [What the latest fixes cost](cost-of-the-fixes.md) · [Rounds, spaced syncs and the latest figures](rounds.md) · [One core](one-core.md) · [Resends](resends.md) · [Beats and stages](beats.md) · [The figures](speed.md), and [earlier ones](speed-earlier.md) · [An hour](hour.md) · [A fair Ignite](ignite.md) |
 | From outside | [One queue of tests](test-queue.md) · [The load generator](load-generator.md) · [Real processes](cluster-tests.md) · [The promises](promises-check.md) · [The audit](audit.md) · [Faults that it lacked](audit-new-faults.md) · [Every audit](audit-runs.md) · [An independent review](review.md) · [Changed tests](changed-tests.md) |
@@ -164,10 +165,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
 | B201 | [`audit` and `bench` ignored the retention time](bug-201-judges-and-retention.md) | Fixed |
-| B206 | [A second founding passes while the witness's share is not mounted](attack-on-the-witness.md#what-is-still-open) | Open |
 | B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed |
 | B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed, unless the machine knows nothing of the share |
-| B207 | [A folder of an earlier founding serves by its own witness](attack-on-the-witness.md#what-is-still-open) | Open |
 | B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
 | B181 | [`check --time` overran by many seconds](bug-181-check-overran-its-time.md) | Fixed |

@@ -21,7 +21,7 @@ A preloaded library made the witness hang, and stopped `recover` just before a c
 
 ## What is still open
 
-These three have scripts in `testing/known-issues`. They show at 21e297bb too, and no cure has been tried.
+These three still showed at 21e297bb. Their later cures are in [B206](bug-206-founding-without-the-share.md), [B207](earlier-founding.md) and [B208](bug-208-former-witnesses.md).
 
 | | The scene | The cause |
 |---|---|---|

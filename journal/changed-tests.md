@@ -901,3 +901,11 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
 | The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |
+
+# For the cheaper log, codec and table
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `StepCountsTest` | At most 8.5 log rows a commit, from 28 | Stricter |
+| `NodeClassPathTest` | A node may no longer load the Protocol Buffers library | Stricter |
+| Six planted bugs: `query-before-the-reign-is-proven`, `restarted-log-trusts-its-dependencies`, `clearance-for-an-earlier-start`, `window-is-never-freed`, `commit-an-old-term-by-counting`, `replaced-process-stays-trusted` | Their patches follow the code | Each removes the same condition |

@@ -24,3 +24,10 @@ I had expected a factor of two. What is left is spread thin over varints, alloca
 encode a command once, where the leader now does it for its log and for each follower.
 
 The handles read fields in order. Other writers of the format may use any order, ours never do, and a field out of place is refused, not skipped.
+
+## Generated classes
+
+The handles were later replaced by a class for each record, which `java.lang.classfile` generates at its first use. The bytes are the same, so records still gain fields and old folders open.
+A reader and a writer of our own replaced the library's streams: values are encoded in place in a packed list, and a full array grows where encoding used to start again. The library remains in the tests, as the judge of the format.
+
+A trial that also dropped the tags had cut the codec by 63%. With the tags it went from 47 to about 40 µs a commit, in single runs. [The other figures](cheaper-storage.md) are with those of the log and the table.

@@ -47,7 +47,7 @@ A cache of decoded rows in the participant was not built.
 
 ## Not solved
 
-A read that misses the page cache still holds up its event loop. No run has had data larger than memory. The storage threads are deleted, since they cost every read two changes of core.
+A read that missed the page cache held up its event loop, [until later](cheaper-storage.md#cold-reads). No run has had data larger than memory. The storage threads are deleted, since they cost every read two changes of core.
 
 Merging costs more as the data grows. A simulated hour of the ledger, on the busy machine, went from 809 to 1,699 bytes a transfer, and from 105 to 153 µs. The node's tables grew by 500 MB in ten minutes,
 to 3.8 GB, so twelve would take 45 GB. Its resident memory rose by 150 MB.
