@@ -15,6 +15,7 @@ final class LeaderLocator {
   private static final long QUORUM_MILLIS = 50;
 
   private final CoordinatorSettings coordinatorSettings;
+  private final int shard;
   private ShardMap.Owner owner;
   private Ref<Shard.Request> leader;
 
@@ -35,12 +36,13 @@ final class LeaderLocator {
 
   LeaderLocator(ShardMap.Owner owner, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
+    this.shard = owner.shard();
     this.owner = owner;
     this.leader = Shard.at(owner.nodes().getFirst(), owner.shard());
   }
 
   int shard() {
-    return owner.shard();
+    return shard;
   }
 
   int leaderNode() {
