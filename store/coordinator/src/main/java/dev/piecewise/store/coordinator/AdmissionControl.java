@@ -139,10 +139,6 @@ final class AdmissionControl {
 
   /** A request that has waited and may begin now, or null. */
   OpenRequest next(Context context) {
-    if (waitingWeight == 0) {
-      toRecheck.clear();
-      return null;
-    }
     for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
       AdmissionWindow shard = windowOf(toRecheck.getFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {

@@ -15,7 +15,6 @@ final class LeaderLocator {
   private static final long QUORUM_MILLIS = 50;
 
   private final CoordinatorSettings coordinatorSettings;
-  private final int shard;
   private ShardMap.Owner owner;
   private Ref<Shard.Request> leader;
 
@@ -36,13 +35,12 @@ final class LeaderLocator {
 
   LeaderLocator(ShardMap.Owner owner, CoordinatorSettings coordinatorSettings) {
     this.coordinatorSettings = coordinatorSettings;
-    this.shard = owner.shard();
     this.owner = owner;
     this.leader = Shard.at(owner.nodes().getFirst(), owner.shard());
   }
 
   int shard() {
-    return shard;
+    return owner.shard();
   }
 
   int leaderNode() {

@@ -26,9 +26,6 @@ final class OpenRequest {
   int queuedAtTick;
 
   final Deadline deadline;
-  private final boolean isReadOfOneKey;
-  private final boolean isBatch;
-  private final boolean isSweep;
 
   /** For the {@link DeadlineTracker}, which keeps it until all earlier ones have ended too. */
   boolean ended;
@@ -47,28 +44,23 @@ final class OpenRequest {
     weight = 1 + ops().size() / OPS_IN_A_UNIT + (int) (bytes / BYTES_IN_A_UNIT);
     memoryBytes = bytes + (1L + ops().size()) * OVERHEAD_BYTES;
     deadline = new Deadline(request, coordinatorSettings);
-    isReadOfOneKey =
-        request.command() instanceof Command.Run(List<Op> ops)
-            && ops.size() == 1
-            && !OpEvaluator.mayWrite(ops.getFirst());
-    isBatch = request.command() instanceof Command.Batch;
-    isSweep =
-        switch (request.command()) {
-          case Command.Scan _, Command.CountKeys _, Command.Flush _ -> true;
-          case Command.Run _, Command.Batch _, Command.RunOnce _, Command.Status _ -> false;
-        };
   }
 
   boolean isReadOfOneKey() {
-    return isReadOfOneKey;
+    return request.command() instanceof Command.Run(List<Op> ops)
+        && ops.size() == 1
+        && !OpEvaluator.mayWrite(ops.getFirst());
   }
 
   boolean isBatch() {
-    return isBatch;
+    return request.command() instanceof Command.Batch;
   }
 
   boolean isSweep() {
-    return isSweep;
+    return switch (request.command()) {
+      case Command.Scan _, Command.CountKeys _, Command.Flush _ -> true;
+      case Command.Run _, Command.Batch _, Command.RunOnce _, Command.Status _ -> false;
+    };
   }
 
   List<Op> ops() {

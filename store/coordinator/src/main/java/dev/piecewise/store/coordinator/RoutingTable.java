@@ -1,6 +1,5 @@
 package dev.piecewise.store.coordinator;
 
-import java.util.Arrays;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -24,9 +23,6 @@ final class RoutingTable {
 
   /** In the order of the map's ranges. */
   private LeaderLocator[] byRange;
-
-  /** Likewise. It stays in the processor's cache, as the map's many objects do not. */
-  private short[] lastSlots;
 
   /** For how long leaders have been sought without a word from anyone else. */
   private int deafTicks;
@@ -54,17 +50,12 @@ final class RoutingTable {
         map.ranges().stream()
             .map(range -> byShard.get(range.owner().shard()))
             .toArray(LeaderLocator[]::new);
-    lastSlots = new short[byRange.length];
-    for (int index = 0; index < lastSlots.length; index++) {
-      lastSlots[index] = (short) map.ranges().get(index).last();
-    }
     troubled.retainAll(byShard.keySet());
     byShard.values().forEach(this::watch);
   }
 
   LeaderLocator of(int slot) {
-    int found = Arrays.binarySearch(lastSlots, (short) slot);
-    return byRange[found < 0 ? ~found : found];
+    return byRange[map.indexOf(slot)];
   }
 
   /** How many nodes hold shards. */

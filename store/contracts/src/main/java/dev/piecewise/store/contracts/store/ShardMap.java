@@ -165,7 +165,8 @@ public record ShardMap(List<Range> ranges) {
     }
   }
 
-  private int indexOf(int slot) {
+  /** The place among the ranges of the one that has this slot. */
+  public int indexOf(int slot) {
     int low = 0;
     int high = ranges.size() - 1;
     // Ranges are of about equal size, so this guess is usually right.
