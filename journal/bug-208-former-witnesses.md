@@ -21,7 +21,7 @@ The record is written in the former witness's own generation, so the disks of it
 That is byte for byte what a power cut during the share's outage leaves, after which they must serve. It is [the first limit](../docs/promises.md#three-limits), and it was the scene of the review's script.
 A copy at its original's addresses that reaches the original's witness while the original is down now takes that witness even with `--witness`. The guide has always ruled that out.
 
-**Tests.** `WitnessTest.norAfterTwoChangesAndARestart` and `norAfterARecoveryThatNamesAnother`, and three cases of `WitnessWriterTest`.
+**Tests.** `WitnessTest.norAfterTwoChangesAndARestart` and `norAfterARecoveryThatNamesAnother`, and three cases of `WitnessWriterTest`. The first two fail with the two causes put back.
 
 **A test that failed on a slow machine.** `disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne` failed once, and no log was kept. Reading found two races, both in the test. It listed the former witness after mounting it, and
 waited for a change that might have come already. And it killed the nodes as soon as that witness was told, when the new one might hold no mark later than the snapshots. It now waits for both conditions.

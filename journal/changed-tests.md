@@ -901,3 +901,7 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
 | The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |
+
+# A leader that may be missing
+
+`ConformTest.aClusterWithDataConformsThroughAKillASplitAndAMove` now waits until shard 0 has a leader before it kills that one. During an election it would have thrown. Whether that was its one failure on a slow machine is unknown: four runs on one or two crowded cores all passed.

@@ -30,7 +30,46 @@ The fixed windows narrowed on very late votes. They are the two commits named "a
 - The best fixed window held about 30 ms of a thread's work. That is 16 permits on these threads, and would be over 100 on fast ones, where 16 cannot fill a round trip of 5 ms. So no number serves both.
 - An early `-INDOUBT` is a copy ordered by the server. At 40 ms it doubled the refusals.
 
+### A shard's window and hot keys
+
+`steps` runs in virtual time with free processors, so it shows only what a window itself delays. At 40,000 and 100,000 a second, with syncs of 2 ms and links of 0.5, the p99 was 21 and 23 ms, and no lower with windows too wide to matter.
+At opening balances and with rounds of 2 ms, where debits wait at their floors, the windows do cost something:
+
+| A shard's vote is late after | p99 | p99.9 |
+|---|---|---|
+| 25 ms | 69 | 150 |
+| 25 ms, with at least four permits | 65 | 93 |
+| **45 ms** | **58** | **87** |
+| 45 ms, with at least four permits. `OverloadTest` then refuses modest clients of a very slow key | 58 | 87 |
+| Windows too wide to matter | 48 | 66 |
+
+### On real processes
+
+Three nodes of one thread and the load shared five cores, with 48 shards, 100,000 accounts and 6,000 transfers a second. All nodes were paused for 300 ms, three times in one run of each design. The machine was noisy, so only the first two rows may differ.
+
+| | The p99 was back under 50 ms after, in ms | The worst second's p99 |
+|---|---|---|
+| The old design | 1,700; 1,000; 1,000 | 1,597 |
+| **This one**, with shards' votes late after 25 ms | 700; 1,200; 600 | 709 |
+| Windows of 35 ms | 1,000; 800; 900 | 975 |
+| A budget of 200 for shed connections | 1,500; 700; 700 | 1,327 |
+
+Another run of this design, while checks and builds loaded the machine, did not recover within 4 s from three pauses of four.
+At three times the peak, clients that accept a refusal kept 73% of it, in one run.
+
+The first door parsed what it refused, and no longer capped its refusals. Stubborn clients at three times the peak then drew 1.3 million refusals a second, commits fell to a tenth, and it never recovered.
+Nor did it after a pause of 1.9 s at 10,000 a second. So a socket now skips a shed `TXN` or `GET` by its name.
+
+### The coordinator's own cost
+
+It takes about 12 µs of a commit, and the connection 5. Routes in a flat array of slots, with a request's kind worked out once, gained nothing that `steps` could show (+6%, quartiles −4 and +7), and were reverted.
+
 ## What it costs
 
 A client that sends ever faster and never resends is no longer refused early. It looks just like a bulk load, so it is slowed, as Redis would slow it.
 A shard's permits are divided by the number of nodes and not granted by its leader, so each thread has at least one, and their sum still grows beyond 1,536 threads.
+
+## Questions to a silent shard
+
+Each attempt in doubt asked every replica of a silent shard several times a second, for ever. One message for many attempts would have needed a new request in the shard's model.
+A budget of four questions for each silent shard needs none, and each answer lets four more go. In `SilentShardTest`, 500 attempts are resolved within 500 ms of the link's return.

@@ -30,6 +30,9 @@ final class AdmissionControl {
   /** The permits of a shard that is seldom used, if its share allows. */
   static final int IDLE_FOR_A_SHARD = 4;
 
+  /** A wait for a hot key may take as long as so many votes, and is no sign of a backlog. */
+  private static final int VOTES_IN_A_WAIT = 4;
+
   /** Look-ups are owed for no more than so many copies. */
   private static final int COPIES_REMEMBERED = 8;
 
@@ -200,7 +203,7 @@ final class AdmissionControl {
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
-        window.noteVote(ticks <= 2 * (limits.timelyTicks() + delayTicks), permitsOfAShard);
+        window.noteVote(ticks <= VOTES_IN_A_WAIT * (limits.timelyTicks() + delayTicks), permitsOfAShard);
         release(window);
         return;
       }
