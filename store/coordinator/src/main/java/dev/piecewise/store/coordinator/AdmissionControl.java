@@ -203,7 +203,8 @@ final class AdmissionControl {
     for (int index = 0; index < open.permits.size(); index++) {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
-        window.noteVote(ticks <= VOTES_IN_A_WAIT * (limits.timelyTicks() + delayTicks), permitsOfAShard);
+        window.noteVote(
+            ticks <= VOTES_IN_A_WAIT * (limits.timelyTicks() + delayTicks), permitsOfAShard);
         release(window);
         return;
       }
