@@ -34,9 +34,13 @@ class ColdDiskChecksTest {
 
     @Override
     public List<Check> checks() {
-      var blueprint = new Blueprint(TableReplica.INTERFACES, _ -> new ColdDiskReplica(RealTablePieces.tiny(2)));
+      var blueprint =
+          new Blueprint(TableReplica.INTERFACES, _ -> new ColdDiskReplica(RealTablePieces.tiny(2)));
       Piece replicas =
-          Piece.real("table").bind(blueprint).start(Table.REPLICA.at(0, NAME)).start(Table.REPLICA.at(1, NAME));
+          Piece.real("table")
+              .bind(blueprint)
+              .start(Table.REPLICA.at(0, NAME))
+              .start(Table.REPLICA.at(1, NAME));
       var demand = new Demand(List.of(Bytes.of("a"), Bytes.of("b")), 4, 8, 2, 0, false);
       return List.of(
           Check.named("table.refines.cold-reads")

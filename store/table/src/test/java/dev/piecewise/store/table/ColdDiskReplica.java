@@ -47,37 +47,89 @@ final class ColdDiskReplica implements Machine<Object> {
       return this;
     }
 
-@Override public Object get(Bytes key) { return actual.disk().get(key); }
+    @Override
+    public Object get(Bytes key) {
+      return actual.disk().get(key);
+    }
 
-@Override public List<Row> scan(Bytes from, Bytes to, int limit) { return actual.disk().scan(from, to, limit); }
+    @Override
+    public List<Row> scan(Bytes from, Bytes to, int limit) {
+      return actual.disk().scan(from, to, limit);
+    }
 
-@Override public void write(List<? extends Change> changes) { actual.disk().write(changes); }
+    @Override
+    public void write(List<? extends Change> changes) {
+      actual.disk().write(changes);
+    }
 
-@Override public void sync(Object reminder) { actual.disk().sync(reminder); }
+    @Override
+    public void sync(Object reminder) {
+      actual.disk().sync(reminder);
+    }
 
-@Override public Ref<?> self() { return actual.self(); }
+    @Override
+    public Ref<?> self() {
+      return actual.self();
+    }
 
-@Override public <M> void send(Ref<M> to, M message) { actual.send(to, message); }
+    @Override
+    public <M> void send(Ref<M> to, M message) {
+      actual.send(to, message);
+    }
 
-@Override public <M> Ref<M> create(Interface<M> face) { return actual.create(face); }
+    @Override
+    public <M> Ref<M> create(Interface<M> face) {
+      return actual.create(face);
+    }
 
-@Override public <M> Ref<M> create(Interface<M> face, String name) { return actual.create(face, name); }
+    @Override
+    public <M> Ref<M> create(Interface<M> face, String name) {
+      return actual.create(face, name);
+    }
 
-@Override public void stop() { actual.stop(); }
+    @Override
+    public void stop() {
+      actual.stop();
+    }
 
-@Override public void setTimer(Object reminder, Duration earliest, Duration latest) { actual.setTimer(reminder, earliest, latest); }
+    @Override
+    public void setTimer(Object reminder, Duration earliest, Duration latest) {
+      actual.setTimer(reminder, earliest, latest);
+    }
 
-@Override public void onSuspicion(int node, Object reminder) { actual.onSuspicion(node, reminder); }
+    @Override
+    public void onSuspicion(int node, Object reminder) {
+      actual.onSuspicion(node, reminder);
+    }
 
-@Override public void soon(Object reminder) { actual.soon(reminder); }
+    @Override
+    public void soon(Object reminder) {
+      actual.soon(reminder);
+    }
 
-@Override public void cancel(Object reminder) { actual.cancel(reminder); }
+    @Override
+    public void cancel(Object reminder) {
+      actual.cancel(reminder);
+    }
 
-@Override public int choose(int bound) { return actual.choose(bound); }
+    @Override
+    public int choose(int bound) {
+      return actual.choose(bound);
+    }
 
-@Override public long incarnation() { return actual.incarnation(); }
+    @Override
+    public long incarnation() {
+      return actual.incarnation();
+    }
 
-@Override public long clockMillis() { return actual.clockMillis(); }
+    @Override
+    public long clockMillis() {
+      return actual.clockMillis();
+    }
 
-@Override public void mark(String name) { actual.mark(name); }
-}}
+    @Override
+    public void mark(String name) {
+      actual.mark(name);
+    }
+  }
+}
