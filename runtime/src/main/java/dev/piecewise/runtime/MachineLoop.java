@@ -144,6 +144,7 @@ final class MachineLoop {
       frameBatcher.flush();
       setAlarm();
       markIfSlow("runtime: slow turns", startNanos);
+      nodeServices.health().mark(tookAll ? "turns" : "full");
       if (tookAll && ready.isEmpty()) {
         rounds.awaitNextRound();
       }
@@ -164,7 +165,7 @@ final class MachineLoop {
       return false;
     }
     turnsWithoutArrivals = 0;
-    int room = Math.max(1, TURN_ARRIVALS - ready.size());
+    int room = Math.max(1, Knobs.arrivals - ready.size());
     int urgentInputs = urgent.drainTo(ready, room);
     int localInputs = local.drainTo(ready, room);
     int remoteInputs = remote.drainTo(ready, room);
@@ -175,6 +176,7 @@ final class MachineLoop {
 
   private void startSync() {
     if (!afterSync.isEmpty()) {
+      Thread thread = Thread.currentThread();
       List<LoopTask> waiting = afterSync;
       afterSync = new ArrayList<>();
       long startNanos = System.nanoTime();
@@ -184,6 +186,7 @@ final class MachineLoop {
               StorageKind.SHARED_LOG,
               () -> {
                 post(Inbox.Kind.LOCAL, waiting, 0);
+ if (Knobs.syncWakes) { java.util.concurrent.locks.LockSupport.unpark(thread); }
                 markIfSlow("runtime: slow syncs", startNanos);
               });
     }

@@ -39,6 +39,7 @@ final class RoundTimer {
       double perSecond = loops * 1e9 * messages / (now - windowStartNanos);
       double share = (perSecond - QUIET_PER_SECOND) / (BUSY_PER_SECOND - QUIET_PER_SECOND);
       roundNanos = (long) (LONGEST_NANOS * Math.clamp(share, 0, 1));
+      roundNanos = Knobs.round > 0 && share > 0 ? Knobs.round : roundNanos;
       windowStartNanos = now;
       messages = 0;
     }

@@ -46,6 +46,7 @@ public record RateSweepReport(
         traffic -> {
           run.progress()
               .accept("Offering %,.0f transfers/s...".formatted(traffic.transfersPerSecond()));
+          System.err.println("STEP");
           Run.Measured measured = run.measure(traffic);
           return new Step(traffic, measured.figures(), measured.costs());
         };

@@ -94,6 +94,7 @@ final class LinkThread {
   }
 
   private void send(Parcel parcel) {
+    network.count("writes");
     parcel.peer().linkOf(this).send(parcel.frame());
   }
 
