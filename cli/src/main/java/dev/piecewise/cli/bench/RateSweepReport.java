@@ -14,10 +14,10 @@ public record RateSweepReport(
     BenchReport.Setting setting, boolean auditPassed, List<Step> steps, Verdict audit)
     implements Report {
   /** The warm-up of each step but the first, at most. */
-  private static final Duration RAMP = Duration.ofSeconds(5);
+  private static final Duration RAMP = Duration.ofSeconds(2);
 
   /** With a median beyond this the cluster is behind for good, and higher rates say nothing new. */
-  private static final double HOPELESS_MS = 1_000;
+  private static final double HOPELESS_MS = 9_000;
 
   public record Step(
       int offeredPerSecond,
