@@ -82,6 +82,9 @@ public final class ClusterBootstrap {
       throws InterruptedException {
     try {
       Optional<ClusterBinding> stored = stored();
+      if (stored.isPresent() && config.founders().contains(id)) {
+        JitWarmup.runIfNewAndLarge(config, folder);
+      }
       if (config.founding() != null) {
         var named = new Bound(config.founding(), noncesIn(folder).lines().toList());
         if (stored.equals(Optional.of(new Unbound()))) {
@@ -187,9 +190,6 @@ public final class ClusterBootstrap {
   private Optional<ClusterConfig> awaitFounding(ClusterBinding own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
     requireClientPort();
-    if (own instanceof Prepared) {
-      JitWarmup.runIfLarge(config, folder);
-    }
     try (var _ = respondAs(own)) {
       String logged = "";
       while (!cancelled.getAsBoolean()) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.server.connection.ConnectionSettings;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
@@ -82,10 +83,21 @@ final class JitWarmup {
   }
 
   /** For a founder that has yet to meet the others, so that no first election is disturbed. */
-  static void runIfLarge(ClusterConfig config, Path data) {
+  static void runIfNewAndLarge(ClusterConfig config, Path data) {
     if (config.shards() >= LARGE_CLUSTER_SHARDS
-        && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES) {
+        && Runtime.getRuntime().maxMemory() >= LARGE_HEAP_BYTES
+        && markFirstStart(data)) {
       runOnce(data);
+    }
+  }
+
+  /** False if the folder has had a start, or cannot be written. */
+  private static boolean markFirstStart(Path data) {
+    try {
+      Files.createFile(data.resolve("warmed-up"));
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -130,6 +142,8 @@ final class JitWarmup {
     long limitNanos = endNanos + TIME.toNanos() / 2;
     try (var client = new ScratchClient(config.node(0).client(), limitNanos);
         var other = new ScratchClient(config.node(1).client(), limitNanos)) {
+      client.send(rareReads());
+      client.awaitReplies();
       transferUntil(endNanos - 2 * thirdNanos, client);
 
       String backlog = batches(BATCHES_IN_A_BACKLOG);
@@ -188,6 +202,20 @@ final class JitWarmup {
     public void close() throws IOException {
       socket.close();
     }
+  }
+
+  /** They use up a connection's allowance for replies, as every client does after a minute or so. */
+  private String rareReads() {
+    commands.setLength(0);
+    int reads = 20;
+    add("SET", "large", "x".repeat(ConnectionSettings.STANDARD.replyBytes() / 16));
+    var wide = new ArrayList<>(List.of("MGET", "large"));
+    for (int read = 0; read < reads; read++) {
+      add("GET", "large");
+      wide.add("{absent}" + read);
+    }
+    add(wide.toArray(String[]::new));
+    return commands.toString();
   }
 
   private String batches(int count) {
