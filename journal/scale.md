@@ -43,3 +43,7 @@ Those questions probably explain why a leader with a third of the votes has as m
 So the suspect is the rule for debits at a floor, and the packets that it causes.
 
 A second run, with the hottest account made rich, was to separate the two. `bench` ended at once, and its message was not kept. Probably `--loaded` refused the used accounts.
+
+## 2. Does the new rule for debits at a floor change that?
+
+The same cluster and steps, at 2774db8f, where a debit that must wait holds nothing.
