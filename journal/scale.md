@@ -47,3 +47,21 @@ A second run, with the hottest account made rich, was to separate the two. `benc
 ## 2. Does the new rule for debits at a floor change that?
 
 The same cluster and steps, at 2774db8f, where a debit that must wait holds nothing.
+These were other EPYC machines, with the default JVM options, so the two runs differ in more than the rule. The audit passed.
+
+| Transfers offered a second | Committed | p50, ms | p99, ms | CPU of all nodes for a commit, µs |
+|---|---|---|---|---|
+| 1,800 | 1,775 | 22 | 60 | 1,282 |
+| 3,550 | 3,409; 3,432 | 24; 79 | 269; 1,122 | 842; 1,051 |
+| 200, the light load | 196 | 12 | 56 | 6,069 |
+| 3,550 | 3,437; 3,447 | 56; 67 | 1,174; 2,544, with 2 needless elections | 858; 900 |
+
+**Still no.** Half the share now has the light load's p99. At the whole share the median is about a third of what it was, but the p99 is 5 to 45 times the light load's.
+
+- Requests to give up a younger holder fell from 218,000 to 13,000, in 460,000 transfers.
+- **We guessed wrong about the packets.** They did not fall: the hottest leader had 11,300 segments a second in and 12,700 out. The other leaders had 6,000–7,800 in, with a third of the votes.
+  A node with so few messages waits little or not at all between rounds (`RoundTimer`), so nearly every message has a packet of its own.
+- Every leader spent about 40% of its core in the system, and 23–29% in user code. Their hosts took 8–28%. From outside, the two busiest leaders were at 92% CPU, and the busiest coordinator at 89%. Memory was at 71% in the median, and 85% at most.
+- So the other three leaders were as full as the hottest, and this cluster cannot tell which limits it.
+
+To try next: rounds that lengthen with a node's load and not only with its messages; and 8 shards in place of 4, so that each other leader has an average shard's votes.
