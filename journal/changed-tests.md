@@ -901,3 +901,11 @@ and that is the promise which the patch's header names.
 |---|---|---|
 | The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
 | The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |
+
+# Step rules and drawn settings
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Every deep check of the store | Its machines are held to step rules | Its runs and promises are as they were |
+| The checks with `drawingSettings()` | They make an eighth more runs, with drawn settings | The declared runs come first, with the same seeds. A goal may now also be reached in an added run |
+| `CatalogueTest`'s schedules, and stored traces | They are played without step rules | They had none, and must still end in the violation that they name |
