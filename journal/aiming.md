@@ -40,7 +40,9 @@ Some goals take a check over 10 s, and its even share is 2 s. So a minute cannot
 | Drop the hard goals, or the slow checks | The run without a clock needs them, and those checks find bugs long before their goals |
 | **Call such a check a partial sample, in the gate alone** | Chosen. It names what it missed, the verdict counts it, and no other kind of run recalls it |
 
-So an edit that makes a goal unreachable can pass the gate as a partial sample. It still fails `check` without `--time`, which the tests run.
+**This redefines a pass, and is no gain of the search.** Runs that exited with 3 now exit with 0, so passes of the gate cannot be compared with earlier ones.
+An independent review found two holes, which are closed: an edit that only partial samples have reached is `inconclusive`, and so is a check that finished no run.
+An edit that makes a goal unreachable can pass the gate as a partial sample. It still fails `check` without `--time`, which the tests run.
 
 The first limit was wrong. A check that had made nine times its declared runs stayed `inconclusive`, but a restart is counted as six runs, and clean code failed. After that fix, two gates of two passed on clean code from nothing,
 with 24 and 33 of about 255 checks partial. Of two on harmless edits, one passed with 47, and the other met a false alarm of a step rule. Twenty were not run.

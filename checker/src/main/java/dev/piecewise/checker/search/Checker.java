@@ -179,6 +179,7 @@ public final class Checker {
       checkSession.aims = policy.aims();
       if (isOnAgenda()) {
         share.favourWhile(this::isBehind);
+share.urgeWhile(() -> checkSession.schedules.sum() == 0);
       }
       Verdict verdict =
           workerPool.supervise(
@@ -222,7 +223,7 @@ public final class Checker {
     long runs = checkSession.schedules.sum();
     return policy.allowsPartial()
         && !isCalledOff()
-        && checkSession.steps.sum() > 0
+        && runs > 0
         && runs < mostRuns(check.search());
   }
 

@@ -23,6 +23,7 @@ public final class CpuScheduler {
   private static final double GROWTH = 0.25;
 
   private static final double FAVOUR = 3;
+private static final double URGENCY = 12;
 
   private final List<Turn> waiting = new ArrayList<>();
   private int free;
@@ -41,7 +42,8 @@ public final class CpuScheduler {
   public final class Share {
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
-    private volatile double emphasis = 1;
+    private volatile BooleanSupplier urgent = () -> false;
+private volatile double emphasis = 1;
     private volatile ProbeHits hits;
     private long usedNanos;
 
@@ -54,7 +56,12 @@ public final class CpuScheduler {
       favoured = behind;
     }
 
-    public boolean isBehind() {
+    /** One that has yet to finish a run has shown nothing at all. */
+public void urgeWhile(BooleanSupplier empty) {
+urgent = empty;
+}
+
+public boolean isBehind() {
       return favoured.getAsBoolean();
     }
 
@@ -82,7 +89,7 @@ public final class CpuScheduler {
     void take(SearchWorker searchWorker) {
       Turn last = searchWorker.turn;
       if (last == null || System.nanoTime() - last.endNanos > 0) {
-        var next = new Turn(this, favoured.getAsBoolean() ? FAVOUR * weight : weight);
+        var next = new Turn(this, weight * (urgent.getAsBoolean() ? URGENCY : isBehind() ? FAVOUR : 1));
         synchronized (CpuScheduler.this) {
           waiting.add(next);
           searchWorker.endTurn();

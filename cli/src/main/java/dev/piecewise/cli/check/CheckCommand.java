@@ -322,13 +322,12 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         sound.orElse(List.of()).stream()
             .map(assumeGuaranteeRules -> assumeGuaranteeRules.describe(results))
             .toList();
-    List<String> partial =
-        results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
+    List<String> partial = partialAmong(results);
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
             : sound.isPresent()
-                    && partial.size() <= MOST_PARTIAL * results.size()
+                    && shortfallOf(results).isEmpty()
                     && results.stream().allMatch(result -> result.verdict().passed())
                 ? Exit.HELD
                 : Exit.INCONCLUSIVE;
@@ -353,7 +352,10 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
           "\nPartial, since the time ended before all their goals were reached: "
               + Gate.some(partial));
     }
-    if (page != null) {
+    if (code == Exit.INCONCLUSIVE) {
+shortfallOf(results).ifPresent(why -> say("\n" + why + " Give it more time."));
+}
+if (page != null) {
       PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
@@ -395,7 +397,21 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     }
   }
 
-  private boolean isAimed() {
+  /** Why some results are too partial for a pass, or to be remembered. */
+private Optional<String> shortfallOf(List<Result> results) {
+  List<String> partial = partialAmong(results);
+  if (partial.size() > MOST_PARTIAL * results.size()) {
+    return Optional.of("Over a third of the checks are only partial samples.");
+  }
+  List<String> atTheEdit = isAimed() ? gate.probes().reachedBy() : List.of();
+  return !atTheEdit.isEmpty() && partial.containsAll(atTheEdit) ? Optional.of("Only partial samples have reached the edit.") : Optional.empty();
+}
+
+private static List<String> partialAmong(List<Result> results) {
+  return results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
+}
+
+private boolean isAimed() {
     return gate != null && !gate.probes().all().isEmpty();
   }
 
@@ -411,12 +427,12 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
           () -> unknown.add(CachedVerdicts.observed(entry)));
     }
     List<Result> fresh = runAll(unknown);
-    cachedVerdicts.learn(
-        unknown,
-        fresh,
-        calledOff || noStepRules ? Optional.empty() : Optional.of(effortOf(unknown)));
+    
     fresh.forEach(result -> results.put(result.check().name(), result));
-    return selected.stream().map(entry -> results.get(entry.check().name())).toList();
+    List<Result> inOrder = selected.stream().map(entry -> results.get(entry.check().name())).toList();
+boolean counts = !calledOff && !noStepRules && shortfallOf(inOrder).isEmpty();
+cachedVerdicts.learn(unknown, fresh, counts ? Optional.of(effortOf(unknown)) : Optional.empty());
+return inOrder;
   }
 
   /** Empty if it is not done in time. */
