@@ -909,3 +909,13 @@ and that is the promise which the patch's header names.
 | Every deep check of the store | Its machines are held to step rules | Its runs and promises are as they were |
 | The checks with `drawingSettings()` | They make an eighth more runs, with drawn settings | The declared runs come first, with the same seeds. A goal may now also be reached in an added run |
 | `CatalogueTest`'s schedules, and stored traces | They are played without step rules | They had none, and must still end in the violation that they name |
+# For the cheaper log, codec and table
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `StepCountsTest` | At most 8.5 log rows a commit, from 28 | Stricter |
+| `NodeClassPathTest` | A node may no longer load the Protocol Buffers library | Stricter |
+| Six planted bugs: `query-before-the-reign-is-proven`, `restarted-log-trusts-its-dependencies`, `clearance-for-an-earlier-start`, `window-is-never-freed`, `commit-an-old-term-by-counting`, `replaced-process-stays-trusted` | Their patches follow the code | Each removes the same condition |
+# A leader that may be missing
+
+`ConformTest.aClusterWithDataConformsThroughAKillASplitAndAMove` now waits until shard 0 has a leader before it kills that one. During an election it would have thrown. Whether that was its one failure on a slow machine is unknown: four runs on one or two crowded cores all passed.
