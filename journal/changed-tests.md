@@ -919,3 +919,9 @@ and that is the promise which the patch's header names.
 # A leader that may be missing
 
 `ConformTest.aClusterWithDataConformsThroughAKillASplitAndAMove` now waits until shard 0 has a leader before it kills that one. During an election it would have thrown. Whether that was its one failure on a slow machine is unknown: four runs on one or two crowded cores all passed.
+
+# Rare goals of checks with few runs
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Every deep check of fewer than 75 runs, after `whole.resharding-progress` missed `replica erased` | A search that has missed a goal goes on for at least 600 runs, and not just for eight times its declared ones | Goals, bounds and seeds are as they were, and the old runs come first. The goal had not become rarer: 5,000-step runs with faults erased 59 replicas in 1,069 runs before the changes that preceded the failure, and 108 in 1,134 after. So its 108 runs had passed by luck. A goal that becomes a few times rarer is now noticed later |

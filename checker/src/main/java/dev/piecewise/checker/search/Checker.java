@@ -32,7 +32,8 @@ public final class Checker {
   private static final int FIRST_ROUND_RUNS = 600;
   private static final int ROUNDS_BEFORE_REPEATING = 5;
   private static final int MORE_ROUNDS_FOR_GOALS = 8;
-  private static final int FEW_CAMPAIGNS = 4;
+  private static final int FEWEST_RUNS_FOR_GOALS = 600;
+private static final int FEW_CAMPAIGNS = 4;
   private static final double DRAWN_WHEN_TIMED = 1 / 3.0;
   private static final int DECLARED_FOR_EACH_DRAWN = 8;
   private static final int SCOUTS = 128;
@@ -231,7 +232,7 @@ share.urgeWhile(() -> checkSession.schedules.sum() == 0);
     return switch (search) {
       case Search.Exhaustive _ -> Double.POSITIVE_INFINITY;
       case Search.Deep deep ->
-          deep.runs() * (1.0 + MORE_ROUNDS_FOR_GOALS) * RunBatch.RUNS_PER_RESTART;
+          deep.runs() * (1.0 + roundsForGoals(deep)) * RunBatch.RUNS_PER_RESTART;
       case Search.Staged staged -> mostRuns(staged.finder()) + mostRuns(staged.then());
     };
   }
@@ -309,7 +310,7 @@ share.urgeWhile(() -> checkSession.schedules.sum() == 0);
         search.run();
         // A rare goal must not hang on the luck of one seed, so the search goes on for a while.
         for (int more = 0;
-            more < MORE_ROUNDS_FOR_GOALS && !checkSession.coverage.missing().isEmpty();
+            more < roundsForGoals(deep) && !checkSession.coverage.missing().isEmpty();
             more++) {
           search.run(deep.runs(), Math.ceilDiv(deep.runs(), FEW_CAMPAIGNS));
         }
@@ -331,7 +332,12 @@ share.urgeWhile(() -> checkSession.schedules.sum() == 0);
     covered.add(sampled() + " within " + check.describe(deep.bounds()));
   }
 
-  /** Whether a search for new starts merely found none, so that the old ones will have to do. */
+  /** A check of a few long runs would otherwise miss a rare goal by mere bad luck. */
+private static long roundsForGoals(Search.Deep deep) {
+  return Math.max(MORE_ROUNDS_FOR_GOALS, Math.ceilDiv(FEWEST_RUNS_FOR_GOALS, deep.runs()));
+}
+
+/** Whether a search for new starts merely found none, so that the old ones will have to do. */
   private boolean isBadLuck(SearchInconclusive failure) {
     return failure.isUnreached()
         || (failure.steps == null && checkSession.resourceLimits.isTimeUp());
