@@ -45,4 +45,5 @@ An independent review found two holes, which are closed: an edit that only parti
 An edit that makes a goal unreachable can pass the gate as a partial sample. It still fails `check` without `--time`, which the tests run.
 
 The first limit was wrong. A check that had made nine times its declared runs stayed `inconclusive`, but a restart is counted as six runs, and clean code failed. After that fix, two gates of two passed on clean code from nothing,
-with 24 and 33 of about 255 checks partial. Of two on harmless edits, one passed with 47, and the other met a false alarm of a step rule. Twenty were not run.
+with 24 and 33 of about 255 checks partial. Of two on harmless edits, one passed with 47, and the other met a false alarm of a step rule. Twenty were not run, and these came before the two holes were closed.
+A later gate that got only 200 of its 480 s of CPU was `inconclusive` in 145 checks, most of them because the second JVM had not replayed their samples in time. That is not fixed.

@@ -1,5 +1,10 @@
 package dev.piecewise.cli.check;
 
+import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.net.URL;
+import java.util.Collections;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Suite;
@@ -38,17 +43,32 @@ final class Gate {
    *
    * @param recalls whether to look at the versions that have passed before
    */
-  Gate(Path verdicts, boolean recalls, Consumer<String> say) {
+  Gate(Path verdicts, boolean recalls, Consumer<String> say) throws IOException {
     baselines = new Baselines(verdicts.resolve("passed-versions"));
     this.say = say;
     project =
-        ServiceLoader.load(Suite.class).stream()
-            .map(it -> PROJECT.matcher(it.type().getPackageName()).replaceFirst("$1"))
+        packagesOfSuites().stream()
+            .map(it -> PROJECT.matcher(it).replaceFirst("$1"))
             .collect(Collectors.toSet());
     probes = probeEdit(recalls);
   }
 
-  Probes probes() {
+  /** A service loader would load the suites' classes, which could then get no probes. */
+private static List<String> packagesOfSuites() throws IOException {
+  var packages = new ArrayList<String>();
+  ClassLoader loader = Thread.currentThread().getContextClassLoader();
+  for (URL list : Collections.list(loader.getResources("META-INF/services/" + Suite.class.getName()))) {
+    try (InputStream in = list.openStream()) {
+      new String(in.readAllBytes(), StandardCharsets.UTF_8).lines()
+          .map(line -> line.replaceFirst("#.*", "").strip())
+          .filter(name -> !name.isEmpty())
+          .forEach(name -> packages.add(Edit.packageOf(name.replace('.', '/'))));
+    }
+  }
+  return packages;
+}
+
+Probes probes() {
     return probes;
   }
 
