@@ -852,6 +852,8 @@ and that is the promise which the patch's header names.
 | `DuplicateIdTest`, `DurabilityTest.aDamagedNodeDoesNotCountUntilItHasCaughtUp` | Run with `--demote-after=0` | Their scenes need a paused node to keep its vote, as it did before there was demotion |
 | `OldDisksTest.twoOldDisksAndARunningNodeThatMissedTheWriteElectNobody` | Waits for three records in the witness, where it slept for 3 s | The same on a fast machine |
 | `MovedPeerTest.aNodeThatHasJoinedRemembersAPeersNewAddressAcrossARestart` | The moved node keeps its `http` address | Members have gained that field |
+| `HotLeadersTest` | Each client reads both hot shards in turn. The assertion stays | It assumes two equal weights. With clients of their own the leads parted too, but the nodes led 1, 7 and 4 shards, as unequal weights would have it |
+| `LargeClusterTest` | Gives its verdict on B230 at the end | So that the later scenes and the audit run. It still fails |
 | `TestCluster.pause` | Returns once every thread has stopped | A signal takes effect later |
 # For former witnesses
 

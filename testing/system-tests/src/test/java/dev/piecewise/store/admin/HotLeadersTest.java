@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("long")
 class HotLeadersTest {
-  private static final int CLIENTS_FOR_EACH = 8;
+  private static final int CLIENTS = 16;
 
   @TempDir Path dir;
 
@@ -36,13 +36,8 @@ class HotLeadersTest {
               .toList();
       var over = new AtomicBoolean();
       try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
-        for (int shard : hot) {
-          IntStream.iterate(0, it -> it + 1)
-              .mapToObj(it -> "key" + it)
-              .filter(key -> even.ownerOf(Slots.of(Bytes.of(key))).id() == shard)
-              .limit(CLIENTS_FOR_EACH)
-              .forEach(key -> clients.execute(() -> read(cluster, key, over)));
-        }
+        List<String> keys = hot.stream().map(shard -> keyOn(shard, even)).toList();
+IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(() -> read(cluster, keys, over)));
         try {
           cluster.await("both are weighed", _ -> cluster.marks("shard weighed anew", 0, 1, 2) >= 2);
           cluster.await(
@@ -62,10 +57,17 @@ class HotLeadersTest {
     }
   }
 
-  private static void read(TestCluster cluster, String key, AtomicBoolean over) {
+  private static String keyOn(int shard, Status status) {
+return IntStream.iterate(0, it -> it + 1).mapToObj(it -> "key" + it).filter(key -> status.ownerOf(Slots.of(Bytes.of(key))).id() == shard).findFirst().orElseThrow();
+}
+
+/** In turn, so that the shards are equally hot. */
+private static void read(TestCluster cluster, List<String> keys, AtomicBoolean over) {
     try (var client = cluster.connect(1)) {
       while (!over.get()) {
-        client.call("GET", key);
+        for (String key : keys) {
+client.call("GET", key);
+}
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
