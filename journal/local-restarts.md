@@ -46,3 +46,15 @@ Two could be a majority of the new members, so a second is still waited for. [B1
 `store.tidy-resharding` found an older stall after 2,230 runs. The witness had a topology that the directory had yet to commit. One of its members restarted, and another came back empty and heard the previous topology from a late message.
 Only a node with *no* topology took the witness's, so it waited for the directory, which needed its vote. An erased disk now takes it in either case.
 By reading, the same stall remains if that disk is an old one, which keeps its topology on purpose. A restart of any other node ends it. That was not tried.
+
+## All of it, under load
+
+`LargeClusterTest` is written for 96 processes, and **has not been run at that size**. 24 cold nodes on three cores of a busy machine committed 346 transfers in a minute, before any fault, so that run shows nothing.
+These are from 16 nodes in eight zones on five cores, with four shards, 500 transfers a second and only the quick compiler. The audit was exact. The test still fails, for [B230](bug-230-first-attempt-on-a-shard-that-is-out.md).
+
+| Scene | Seconds, in each run that came so far |
+|---|---|
+| The zone of the directory's leader is lost, and the next leader pauses. Until all is repaired onto spare nodes, with a repair time of 30 s | 36, 37 |
+| One leader gets a tenth of its CPU time, and another restarts with syncs of 300 ms. Until both are named and lead nothing | 15, 18 |
+| One shard loses all its nodes, and another one node. Until that is demoted, its other two have restarted, and it serves | 30 |
+| A power cut, after which one zone stays away. Until every shard with no replica there serves | 36 |
