@@ -177,6 +177,8 @@ final class WriteRules {
             old,
             data);
       }
+      // An operator may have listed it before the last crash.
+      case ShardRow.OutcomeRecord id when id.outcome().isUncertain() -> {}
       case ShardRow.OutcomeRecord id ->
           step.require(
               old instanceof ShardRow.OutcomeRecord was

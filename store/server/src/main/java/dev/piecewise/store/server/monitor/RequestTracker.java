@@ -6,7 +6,6 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Wait;
 import dev.piecewise.store.server.command.Call;
-import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
@@ -88,9 +87,9 @@ public final class RequestTracker {
     activeNanos = entry.receivedNanos;
   }
 
-  /** Notes a call that was refused for overload, instead of being received. */
-  public void shed(List<Bytes> words, Call call) {
-    monitor.commands().shed(monitor.commands().of(words), ErrorReplies.refusalOf(call));
+  /** Notes calls that were refused for overload, instead of being received. */
+  public void shed(List<Bytes> words, RespReply refusal, int count) {
+    monitor.commands().shed(monitor.commands().of(words), refusal, count);
   }
 
   /** Notes the reply to the oldest request. */
