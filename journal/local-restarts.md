@@ -15,7 +15,7 @@ stopped 38 shards, 24 of them with no replica on the dead node. The other 14 wai
 They are logged as slots, since a silent shard may split. A log's extent now has its last position under each earlier recovery point, where a name was enough while every comparison came before the log went on.
 
 **What it gives up.** If a shard's disks have gone back unseen by their marks, and the shard that would object is silent, the first now serves its own keys until the second returns. That lies within the first limit of the promises,
-and is byte for byte the case that must serve. One test had demanded the wait: see [the changed tests](changed-tests.md#tests-changed-for-local-restarts). A child that is split off meanwhile does not inherit the list.
+and is byte for byte the case that must serve. One test had demanded the wait: see [the changed tests](changed-tests.md#tests-changed-for-local-restarts).
 The two sides of a split in progress still wait for each other, since both could serve the same slots.
 
 **What went wrong.**
@@ -23,6 +23,8 @@ The two sides of a split in progress still wait for each other, since both could
 - The first version logged the slots and never told the participant. `store.rollback.silent-shard` served half a transaction after 8,198 runs.
 - That trace showed a second fault, which we had not foreseen. A log keeps only its *latest* dependency on each shard. So a returning shard that acts on one new position, even a refusal, forgets the lost one, and the deferred check passes.
   Now the new recovery point is not confirmed to it until then (`unchecked-shard-is-vouched-to`).
+- A child that was split off meanwhile did not inherit the list, and we had taken that for a limit. An independent review pointed out that it could serve half a transaction for good. A split now waits.
+  Calling it off would be kinder, but `recover` repeats lost splits, and a cancelled one erases its child's tables.
 - `recover` never forced a shard that a deferred check had stopped, since its replicas were all trusted and so seemed about to elect. Only real processes showed that.
 
 A restarted replica's objection, which used to stop nothing, now makes its shard unchecked. That covers most of what `DependencyVerifier` does. It stays for logs from before their first election, and because `recover` learns from it which side has lost a write.
