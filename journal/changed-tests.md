@@ -855,6 +855,7 @@ and that is the promise which the patch's header names.
 | `HotLeadersTest` | Each client reads both hot shards in turn. The assertion stays | It assumes two equal weights. With clients of their own the leads parted too, but the nodes led 1, 7 and 4 shards, as unequal weights would have it |
 | `LargeClusterTest` | Gives its verdict on B230 at the end | So that the later scenes and the audit run. It still fails |
 | `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`, now `.aSplitWaitsForThatRecoveryAndNoWatchOutlivesTheLossInItsChild` | The split must wait until `recover`, which so names the parent. The watch is tried after the split, as before | A shard in that state may no longer split |
+| `StalledRepairsTest` | Counts the unavailable shards in the status that it has awaited, and not in a second one | The second once had 15 for 14, probably in a hand-over of the lead |
 | `TestCluster.pause` | Returns once every thread has stopped | A signal takes effect later |
 # For former witnesses
 

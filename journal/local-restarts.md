@@ -46,7 +46,8 @@ Two could be a majority of the new members, so a second is still waited for. [B1
 ## An empty disk that had heard an older topology
 
 `store.tidy-resharding` found an older stall after 2,230 runs. The witness had a topology that the directory had yet to commit. One of its members restarted, and another came back empty and heard the previous topology from a late message.
-Only a node with *no* topology took the witness's, so it waited for the directory, which needed its vote. An erased disk now takes it in either case.
+Only a node with *no* topology took the witness's, so it waited for the directory, which needed its vote. The first cure let it take that topology, and was wrong: beside restored backups, it then gave them a later topology than their data, as `GenerationTest` showed.
+It now keeps what it has heard, and counts only for the directory, if the record has the same members for that.
 By reading, the same stall remains if that disk is an old one, which keeps its topology on purpose. A restart of any other node ends it. That was not tried.
 
 ## All of it, under load

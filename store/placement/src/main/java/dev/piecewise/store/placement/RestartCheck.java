@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement;
 
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
@@ -32,6 +33,9 @@ final class RestartCheck {
   private boolean isLogged;
   private boolean isOfAnotherHistory;
 
+/** Whether the disk was erased, and has heard a topology with the directory as the record has it. */
+private boolean knowsOnlyTheDirectory;
+
   /** Whether this start is in the witness, or need not be. */
   private boolean isWitnessed;
 
@@ -61,11 +65,10 @@ final class RestartCheck {
 
   /**
    * Whether the disk is old, and has a topology that the record has not come from. Only the
-   * directory can replace that, and after a power cut its election may need this node, as a lost
-   * log.
+   * directory can replace that, and after a power cut its election may need this node, as a lost log. The same goes for an erased disk that has heard an older topology than the record's.
    */
   boolean mayElectOnlyTheDirectory() {
-    return isOfAnotherHistory && marks.durable().isPresent();
+    return (isOfAnotherHistory || knowsOnlyTheDirectory) && marks.durable().isPresent();
   }
 
   /** Whether the directory has logged this start. Until then, the node keeps asking it. */
@@ -204,12 +207,13 @@ final class RestartCheck {
             && !isOfOneHistory(topology, recorded);
     // Any other disk keeps the topology that fits its data, in case it is to be recovered.
     boolean adopts =
-        (marks.isOriginal() || marks.isErased() || topology.equals(Topology.NONE))
+        (marks.isOriginal() || topology.equals(Topology.NONE))
             && recorded.epoch() > topology.epoch()
             && recorded.descendsFrom(topology);
     if (isOfAnotherHistory
         || (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded)))) {
-      problem = Optional.of("the witness has a topology that this node's disk cannot take");
+      knowsOnlyTheDirectory = marks.isErased() && topology.group(ReplicaGroup.DIRECTORY).equals(recorded.group(ReplicaGroup.DIRECTORY));
+problem = Optional.of("the witness has a topology that this node's disk cannot take");
       return Optional.empty();
     }
     hasRecentTopology = true;

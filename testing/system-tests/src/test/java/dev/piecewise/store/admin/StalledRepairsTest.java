@@ -32,13 +32,13 @@ class StalledRepairsTest {
       cluster.kill(DEAD);
       cluster.kill(RESTARTED);
       cluster.start(RESTARTED);
-      cluster.await(
+      Status repaired = cluster.await(
           "all other shards are repaired",
           status ->
               status.shards().stream()
                   .allMatch(
                       shard -> stuck.contains(shard.id()) || shard.state() == Health.HEALTHY));
-      assertThat(cluster.status().count(Health.UNAVAILABLE)).isEqualTo(stuck.size());
+      assertThat(repaired.count(Health.UNAVAILABLE)).isEqualTo(stuck.size());
 
       cluster.start(DEAD);
       cluster.awaitHealthy();
