@@ -336,8 +336,9 @@ public final class Participant implements Machine<Object> {
       }
       case PeerShard.Message fromPeer -> shardLeader.take(fromPeer, context);
       // A child would not know which shards are unchecked. The order is repeated.
-case Resharding.Split _ when !uncheckedSlots.all().isEmpty() -> context.mark("split waits for an unchecked shard");
-case Resharding.Order order -> shardLeader.take(order, context);
+      case Resharding.Split _ when !uncheckedSlots.all().isEmpty() ->
+          context.mark("split waits for an unchecked shard");
+      case Resharding.Order order -> shardLeader.take(order, context);
       case Reconciliation.Order order -> shardLeader.take(order, context);
       case SplitTransfer.Message fromKin -> shardLeader.take(fromKin, context);
       case Backup.Request request -> shardLeader.take(request, context);

@@ -1,10 +1,10 @@
 package dev.piecewise.store.placement;
 
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -33,8 +33,10 @@ final class RestartCheck {
   private boolean isLogged;
   private boolean isOfAnotherHistory;
 
-/** Whether the disk was erased, and has heard a topology with the directory as the record has it. */
-private boolean knowsOnlyTheDirectory;
+  /**
+   * Whether the disk was erased, and has heard a topology with the directory as the record has it.
+   */
+  private boolean knowsOnlyTheDirectory;
 
   /** Whether this start is in the witness, or need not be. */
   private boolean isWitnessed;
@@ -65,7 +67,8 @@ private boolean knowsOnlyTheDirectory;
 
   /**
    * Whether the disk is old, and has a topology that the record has not come from. Only the
-   * directory can replace that, and after a power cut its election may need this node, as a lost log. The same goes for an erased disk that has heard an older topology than the record's.
+   * directory can replace that, and after a power cut its election may need this node, as a lost
+   * log. The same goes for an erased disk that has heard an older topology than the record's.
    */
   boolean mayElectOnlyTheDirectory() {
     return (isOfAnotherHistory || knowsOnlyTheDirectory) && marks.durable().isPresent();
@@ -212,8 +215,12 @@ private boolean knowsOnlyTheDirectory;
             && recorded.descendsFrom(topology);
     if (isOfAnotherHistory
         || (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded)))) {
-      knowsOnlyTheDirectory = marks.isErased() && topology.group(ReplicaGroup.DIRECTORY).equals(recorded.group(ReplicaGroup.DIRECTORY));
-problem = Optional.of("the witness has a topology that this node's disk cannot take");
+      knowsOnlyTheDirectory =
+          marks.isErased()
+              && topology
+                  .group(ReplicaGroup.DIRECTORY)
+                  .equals(recorded.group(ReplicaGroup.DIRECTORY));
+      problem = Optional.of("the witness has a topology that this node's disk cannot take");
       return Optional.empty();
     }
     hasRecentTopology = true;

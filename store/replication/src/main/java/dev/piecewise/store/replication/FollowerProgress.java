@@ -152,6 +152,11 @@ final class FollowerProgress {
     return silentBeats < settings.timing().silentBeats();
   }
 
+  /** Whether it has become unreachable only since the last heartbeat, as in any short stall. */
+  boolean isNewlyUnreachable() {
+    return silentBeats == settings.timing().silentBeats();
+  }
+
   /** Whether it has been unreachable for too long to be taken for paused or restarting. */
   boolean isPresumedDead() {
     return silentBeats >= settings.timing().silentBeats() + settings.retention().graceBeats();

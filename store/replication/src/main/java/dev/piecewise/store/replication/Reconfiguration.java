@@ -157,6 +157,9 @@ final class Reconfiguration {
   int preferredIfReady() {
     FollowerProgress preferred = progressTracker.at(log.members().voters().getFirst());
     int handBackBeats = handBackDelay.beatsFor(log.members().voters().getFirst());
+    if (preferred != null && preferred.isNewlyUnreachable()) {
+      return NOBODY;
+    }
     if (handBackBeats == 0 || preferred == null || !preferred.keepsUpWith(log.commitIndex())) {
       steadyBeats = 0;
       return NOBODY;

@@ -178,6 +178,10 @@ final class DrivenGroup {
       }
     }
 
+    void suspect(int follower) {
+      replica.remind(new ReplicaTimer.FollowerSuspected(follower), this);
+    }
+
     void fire(Object reminder) {
       remindIfSet(reminder);
       settle();

@@ -29,6 +29,16 @@ class HandBackTest {
     assertThat(beatsUntilHandBack()).isEqualTo(waits.getFirst());
   }
 
+  @Test
+  void suspicionsThatTheNextHeartbeatRefutesDoNotRestartTheWait() {
+    deposeThePreferred();
+    for (int stall = 0; stall < 10 && group.node(1).status().elected(); stall++) {
+      group.node(1).suspect(0);
+      group.node(1).beat(4);
+    }
+    assertThat(group.leader()).contains(group.node(0));
+  }
+
   private void deposeThePreferred() {
     group.node(0).cutOff = true;
     List.of(2, 1).forEach(id -> group.node(id).fire(ReplicaTimer.Plain.TIMEOUT));

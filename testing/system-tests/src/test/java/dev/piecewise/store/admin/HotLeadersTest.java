@@ -37,7 +37,7 @@ class HotLeadersTest {
       var over = new AtomicBoolean();
       try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
         List<String> keys = hot.stream().map(shard -> keyOn(shard, even)).toList();
-IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(() -> read(cluster, keys, over)));
+        IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(() -> read(cluster, keys, over)));
         try {
           cluster.await("both are weighed", _ -> cluster.marks("shard weighed anew", 0, 1, 2) >= 2);
           cluster.await(
@@ -58,16 +58,20 @@ IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(() -> read(cluster, key
   }
 
   private static String keyOn(int shard, Status status) {
-return IntStream.iterate(0, it -> it + 1).mapToObj(it -> "key" + it).filter(key -> status.ownerOf(Slots.of(Bytes.of(key))).id() == shard).findFirst().orElseThrow();
-}
+    return IntStream.iterate(0, it -> it + 1)
+        .mapToObj(it -> "key" + it)
+        .filter(key -> status.ownerOf(Slots.of(Bytes.of(key))).id() == shard)
+        .findFirst()
+        .orElseThrow();
+  }
 
-/** In turn, so that the shards are equally hot. */
-private static void read(TestCluster cluster, List<String> keys, AtomicBoolean over) {
+  /** In turn, so that the shards are equally hot. */
+  private static void read(TestCluster cluster, List<String> keys, AtomicBoolean over) {
     try (var client = cluster.connect(1)) {
       while (!over.get()) {
         for (String key : keys) {
-client.call("GET", key);
-}
+          client.call("GET", key);
+        }
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

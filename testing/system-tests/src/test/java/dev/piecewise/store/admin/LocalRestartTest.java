@@ -1,7 +1,5 @@
 package dev.piecewise.store.admin;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.piecewise.store.admin.Scenes.assertHolds;
 import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A restart waits for the shard's own voters and for the record of their disks, and for nothing
@@ -70,40 +70,41 @@ class LocalRestartTest {
   }
 
   /** The learner has kept running, and still takes itself for a voter. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aDemotedMemberMakesNoQuorumWithAVoterThatHasLostAWrite(boolean erased, @TempDir Path attic) throws Exception {
-try (var cluster = TestCluster.start(dir, 3, 1)) {
-var backups = new Backups(attic, cluster::data);
-set(cluster, 0, "k", "old");
-cluster.pause(1);
-backups.take(List.of(1));
-cluster.resume(1);
-cluster.awaitHealthy();
-cluster.pause(2);
-int groups = 2;
-cluster.await("node 2 is demoted", _ -> cluster.marks("member demoted", 0, 1) >= groups);
-set(cluster, 0, "k", "new");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDemotedMemberMakesNoQuorumWithAVoterThatHasLostAWrite(boolean erased, @TempDir Path attic)
+      throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      var backups = new Backups(attic, cluster::data);
+      set(cluster, 0, "k", "old");
+      cluster.pause(1);
+      backups.take(List.of(1));
+      cluster.resume(1);
+      cluster.awaitHealthy();
+      cluster.pause(2);
+      int groups = 2;
+      cluster.await("node 2 is demoted", _ -> cluster.marks("member demoted", 0, 1) >= groups);
+      set(cluster, 0, "k", "new");
 
-cluster.pause(0);
-cluster.kill(1);
-if (erased) {
-Folders.erase(cluster.data(1));
-} else {
-backups.putBack(List.of(1));
-}
-cluster.start(1);
-cluster.resume(2);
-Scenes.assertNeverAnswers(cluster.connect(2), "k");
+      cluster.pause(0);
+      cluster.kill(1);
+      if (erased) {
+        Folders.erase(cluster.data(1));
+      } else {
+        backups.putBack(List.of(1));
+      }
+      cluster.start(1);
+      cluster.resume(2);
+      Scenes.assertNeverAnswers(cluster.connect(2), "k");
 
-cluster.resume(0);
-cluster.awaitHealthy();
-cluster.kill(0);
-assertHolds(cluster, 2, "k", "new");
-}
-}
+      cluster.resume(0);
+      cluster.awaitHealthy();
+      cluster.kill(0);
+      assertHolds(cluster, 2, "k", "new");
+    }
+  }
 
-/** B197. */
+  /** B197. */
   @Test
   void aRestartDoesWithoutTheDeadNewcomerOfAMove() throws Exception {
     try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance", "--repair-after=15")) {

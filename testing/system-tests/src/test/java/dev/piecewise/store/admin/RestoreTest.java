@@ -101,14 +101,17 @@ class RestoreTest {
   void aSplitWaitsForThatRecoveryAndNoWatchOutlivesTheLossInItsChild() throws Exception {
     try (var cluster = TestCluster.start(dir, 6, 2, STILL)) {
       putBackShardZeroAlone(cluster);
-      assertThat(cluster.run("split", 0, "--at", 1, "--timeout=8s").exitCode()).isEqualTo(Exit.INCONCLUSIVE);
-cluster.await("the split waits", _ -> cluster.marks("split waits for an unchecked shard", 0, 1, 2) > 0);
+      assertThat(cluster.run("split", 0, "--at", 1, "--timeout=8s").exitCode())
+          .isEqualTo(Exit.INCONCLUSIVE);
+      cluster.await(
+          "the split waits", _ -> cluster.marks("split waits for an unchecked shard", 0, 1, 2) > 0);
 
       try (var watcher = cluster.connect(0)) {
         assertThat(insist(watcher, "WATCH", "{b}free")).isEqualTo(new Reply.Status("OK"));
         assertThat(recover(cluster).out())
-            .containsPattern("since shards \\[0(, 2)?] have lost their parts").contains("in slots 0-8191 of shard 0");
-cluster.run("split", 0, "--at", 1).succeeds();
+            .containsPattern("since shards \\[0(, 2)?] have lost their parts")
+            .contains("in slots 0-8191 of shard 0");
+        cluster.run("split", 0, "--at", 1).succeeds();
         watcher.call("MULTI");
         watcher.call("SET", "{b}free", "unprotected");
         assertThat(watcher.call("EXEC")).matches(it -> it instanceof Reply.Nil || it.asksAgain());

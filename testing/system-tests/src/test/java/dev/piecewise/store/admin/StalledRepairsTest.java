@@ -32,12 +32,13 @@ class StalledRepairsTest {
       cluster.kill(DEAD);
       cluster.kill(RESTARTED);
       cluster.start(RESTARTED);
-      Status repaired = cluster.await(
-          "all other shards are repaired",
-          status ->
-              status.shards().stream()
-                  .allMatch(
-                      shard -> stuck.contains(shard.id()) || shard.state() == Health.HEALTHY));
+      Status repaired =
+          cluster.await(
+              "all other shards are repaired",
+              status ->
+                  status.shards().stream()
+                      .allMatch(
+                          shard -> stuck.contains(shard.id()) || shard.state() == Health.HEALTHY));
       assertThat(repaired.count(Health.UNAVAILABLE)).isEqualTo(stuck.size());
 
       cluster.start(DEAD);
