@@ -160,6 +160,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B204 | [One dead node stopped shards that had no replica on it](local-restarts.md) | Fixed |
 | B205 | [A node that was short of CPU time kept its leads](slow-nodes-and-hot-shards.md) | Fixed |
 | B230 | [A coordinator begins an attempt on a shard that has long been out](bug-230-first-attempt-on-a-shard-that-is-out.md) | Open |
+| B231 | [An empty disk that had heard an older topology stops the directory](local-restarts.md#an-empty-disk-that-had-heard-an-older-topology) | Open |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |

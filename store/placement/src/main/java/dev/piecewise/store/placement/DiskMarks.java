@@ -52,11 +52,6 @@ final class DiskMarks {
     return history.standing() == Standing.ORIGINAL;
   }
 
-  /** Whether it was found empty, so that any topology on it is only what other nodes have said. */
-  boolean isErased() {
-    return history.isErased() && history.standing() != Standing.OLD;
-  }
-
   boolean covers(List<DiskMark> onRecord) {
     return onRecord.stream().allMatch(history::covers);
   }

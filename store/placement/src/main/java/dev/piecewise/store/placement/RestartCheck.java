@@ -4,7 +4,6 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
-import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -32,11 +31,6 @@ final class RestartCheck {
   private boolean hasComparedWithDirectory;
   private boolean isLogged;
   private boolean isOfAnotherHistory;
-
-  /**
-   * Whether the disk was erased, and has heard a topology with the directory as the record has it.
-   */
-  private boolean knowsOnlyTheDirectory;
 
   /** Whether this start is in the witness, or need not be. */
   private boolean isWitnessed;
@@ -68,10 +62,10 @@ final class RestartCheck {
   /**
    * Whether the disk is old, and has a topology that the record has not come from. Only the
    * directory can replace that, and after a power cut its election may need this node, as a lost
-   * log. The same goes for an erased disk that has heard an older topology than the record's.
+   * log.
    */
   boolean mayElectOnlyTheDirectory() {
-    return (isOfAnotherHistory || knowsOnlyTheDirectory) && marks.durable().isPresent();
+    return isOfAnotherHistory && marks.durable().isPresent();
   }
 
   /** Whether the directory has logged this start. Until then, the node keeps asking it. */
@@ -215,11 +209,6 @@ final class RestartCheck {
             && recorded.descendsFrom(topology);
     if (isOfAnotherHistory
         || (!adopts && (topology.epoch() < recorded.epoch() || !topology.descendsFrom(recorded)))) {
-      knowsOnlyTheDirectory =
-          marks.isErased()
-              && topology
-                  .group(ReplicaGroup.DIRECTORY)
-                  .equals(recorded.group(ReplicaGroup.DIRECTORY));
       problem = Optional.of("the witness has a topology that this node's disk cannot take");
       return Optional.empty();
     }

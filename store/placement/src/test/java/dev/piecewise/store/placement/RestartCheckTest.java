@@ -210,24 +210,6 @@ class RestartCheckTest {
     }
   }
 
-  /** The directory may need this node for its election, and so cannot tell it. */
-  @Test
-  void anEmptyDiskThatHasHeardAnOlderTopologyKeepsItAndCountsOnlyForTheDirectory() {
-    ReplicaGroup directory =
-        FOUNDING.group(ReplicaGroup.DIRECTORY).orElseThrow().settledOn(List.of(0, 1, 3), false);
-    Topology heard = FOUNDING.with(new Topology(1, List.of(), List.of(directory.inEpoch(1))));
-    node.restartOn(Map.of());
-    node.receive(new DirectoryProtocol.TopologyReply(0, news(heard)));
-    node.finishSyncs();
-
-    hearWitness(
-        heard.with(new Topology(2, List.of(), List.of(moved().group(0).orElseThrow().inEpoch(2)))));
-
-    assertThat(node.status().chart()).isEqualTo(heard);
-    assertThat(notices())
-        .containsExactly(new ReplicaLifecycle.ListedInTopology(0, directory.members()));
-  }
-
   @Test
   void anOldDiskWithAnOldTopologyListsNothing() {
     node.restartOn(oldDisk);
