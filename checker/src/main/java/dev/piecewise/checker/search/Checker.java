@@ -33,7 +33,7 @@ public final class Checker {
   private static final int ROUNDS_BEFORE_REPEATING = 5;
   private static final int MORE_ROUNDS_FOR_GOALS = 8;
   private static final int FEWEST_RUNS_FOR_GOALS = 600;
-private static final int FEW_CAMPAIGNS = 4;
+  private static final int FEW_CAMPAIGNS = 4;
   private static final double DRAWN_WHEN_TIMED = 1 / 3.0;
   private static final int DECLARED_FOR_EACH_DRAWN = 8;
   private static final int SCOUTS = 128;
@@ -180,7 +180,7 @@ private static final int FEW_CAMPAIGNS = 4;
       checkSession.aims = policy.aims();
       if (isOnAgenda()) {
         share.favourWhile(this::isBehind);
-share.urgeWhile(() -> checkSession.schedules.sum() == 0);
+        share.urgeWhile(() -> checkSession.schedules.sum() == 0);
       }
       Verdict verdict =
           workerPool.supervise(
@@ -222,10 +222,7 @@ share.urgeWhile(() -> checkSession.schedules.sum() == 0);
   /** One that has made as many runs as it would without a clock has not merely lacked time. */
   private boolean mayBePartial() {
     long runs = checkSession.schedules.sum();
-    return policy.allowsPartial()
-        && !isCalledOff()
-        && runs > 0
-        && runs < mostRuns(check.search());
+    return policy.allowsPartial() && !isCalledOff() && runs > 0 && runs < mostRuns(check.search());
   }
 
   private static double mostRuns(Search search) {
@@ -333,11 +330,11 @@ share.urgeWhile(() -> checkSession.schedules.sum() == 0);
   }
 
   /** A check of a few long runs would otherwise miss a rare goal by mere bad luck. */
-private static long roundsForGoals(Search.Deep deep) {
-  return Math.max(MORE_ROUNDS_FOR_GOALS, Math.ceilDiv(FEWEST_RUNS_FOR_GOALS, deep.runs()));
-}
+  private static long roundsForGoals(Search.Deep deep) {
+    return Math.max(MORE_ROUNDS_FOR_GOALS, Math.ceilDiv(FEWEST_RUNS_FOR_GOALS, deep.runs()));
+  }
 
-/** Whether a search for new starts merely found none, so that the old ones will have to do. */
+  /** Whether a search for new starts merely found none, so that the old ones will have to do. */
   private boolean isBadLuck(SearchInconclusive failure) {
     return failure.isUnreached()
         || (failure.steps == null && checkSession.resourceLimits.isTimeUp());

@@ -23,7 +23,7 @@ public final class CpuScheduler {
   private static final double GROWTH = 0.25;
 
   private static final double FAVOUR = 3;
-private static final double URGENCY = 12;
+  private static final double URGENCY = 12;
 
   private final List<Turn> waiting = new ArrayList<>();
   private int free;
@@ -43,7 +43,7 @@ private static final double URGENCY = 12;
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
     private volatile BooleanSupplier urgent = () -> false;
-private volatile double emphasis = 1;
+    private volatile double emphasis = 1;
     private volatile ProbeHits hits;
     private long usedNanos;
 
@@ -57,11 +57,11 @@ private volatile double emphasis = 1;
     }
 
     /** One that has yet to finish a run has shown nothing at all. */
-public void urgeWhile(BooleanSupplier empty) {
-urgent = empty;
-}
+    public void urgeWhile(BooleanSupplier empty) {
+      urgent = empty;
+    }
 
-public boolean isBehind() {
+    public boolean isBehind() {
       return favoured.getAsBoolean();
     }
 
@@ -89,7 +89,8 @@ public boolean isBehind() {
     void take(SearchWorker searchWorker) {
       Turn last = searchWorker.turn;
       if (last == null || System.nanoTime() - last.endNanos > 0) {
-        var next = new Turn(this, weight * (urgent.getAsBoolean() ? URGENCY : isBehind() ? FAVOUR : 1));
+        var next =
+            new Turn(this, weight * (urgent.getAsBoolean() ? URGENCY : isBehind() ? FAVOUR : 1));
         synchronized (CpuScheduler.this) {
           waiting.add(next);
           searchWorker.endTurn();

@@ -353,9 +353,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
               + Gate.some(partial));
     }
     if (code == Exit.INCONCLUSIVE) {
-shortfallOf(results).ifPresent(why -> say("\n" + why + " Give it more time."));
-}
-if (page != null) {
+      shortfallOf(results).ifPresent(why -> say("\n" + why + " Give it more time."));
+    }
+    if (page != null) {
       PlanPage.write(page, document, results.stream().map(Result::check).toList(), plans);
     }
     long remembered = results.stream().filter(it -> it.verdict() == Verdict.REMEMBERED).count();
@@ -398,20 +398,22 @@ if (page != null) {
   }
 
   /** Why some results are too partial for a pass, or to be remembered. */
-private Optional<String> shortfallOf(List<Result> results) {
-  List<String> partial = partialAmong(results);
-  if (partial.size() > MOST_PARTIAL * results.size()) {
-    return Optional.of("Over a third of the checks are only partial samples.");
+  private Optional<String> shortfallOf(List<Result> results) {
+    List<String> partial = partialAmong(results);
+    if (partial.size() > MOST_PARTIAL * results.size()) {
+      return Optional.of("Over a third of the checks are only partial samples.");
+    }
+    List<String> atTheEdit = isAimed() ? gate.probes().reachedBy() : List.of();
+    return !atTheEdit.isEmpty() && partial.containsAll(atTheEdit)
+        ? Optional.of("Only partial samples have reached the edit.")
+        : Optional.empty();
   }
-  List<String> atTheEdit = isAimed() ? gate.probes().reachedBy() : List.of();
-  return !atTheEdit.isEmpty() && partial.containsAll(atTheEdit) ? Optional.of("Only partial samples have reached the edit.") : Optional.empty();
-}
 
-private static List<String> partialAmong(List<Result> results) {
-  return results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
-}
+  private static List<String> partialAmong(List<Result> results) {
+    return results.stream().filter(Result::isPartial).map(it -> it.check().name()).toList();
+  }
 
-private boolean isAimed() {
+  private boolean isAimed() {
     return gate != null && !gate.probes().all().isEmpty();
   }
 
@@ -427,12 +429,14 @@ private boolean isAimed() {
           () -> unknown.add(CachedVerdicts.observed(entry)));
     }
     List<Result> fresh = runAll(unknown);
-    
+
     fresh.forEach(result -> results.put(result.check().name(), result));
-    List<Result> inOrder = selected.stream().map(entry -> results.get(entry.check().name())).toList();
-boolean counts = !calledOff && !noStepRules && shortfallOf(inOrder).isEmpty();
-cachedVerdicts.learn(unknown, fresh, counts ? Optional.of(effortOf(unknown)) : Optional.empty());
-return inOrder;
+    List<Result> inOrder =
+        selected.stream().map(entry -> results.get(entry.check().name())).toList();
+    boolean counts = !calledOff && !noStepRules && shortfallOf(inOrder).isEmpty();
+    cachedVerdicts.learn(
+        unknown, fresh, counts ? Optional.of(effortOf(unknown)) : Optional.empty());
+    return inOrder;
   }
 
   /** Empty if it is not done in time. */

@@ -1,10 +1,5 @@
 package dev.piecewise.cli.check;
 
-import java.nio.charset.StandardCharsets;
-import java.io.InputStream;
-import java.net.URL;
-import java.util.Collections;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Suite;
@@ -15,10 +10,14 @@ import dev.piecewise.checker.aim.Probe;
 import dev.piecewise.checker.aim.Probes;
 import dev.piecewise.checker.cache.ClassPath;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -54,21 +53,23 @@ final class Gate {
   }
 
   /** A service loader would load the suites' classes, which could then get no probes. */
-private static List<String> packagesOfSuites() throws IOException {
-  var packages = new ArrayList<String>();
-  ClassLoader loader = Thread.currentThread().getContextClassLoader();
-  for (URL list : Collections.list(loader.getResources("META-INF/services/" + Suite.class.getName()))) {
-    try (InputStream in = list.openStream()) {
-      new String(in.readAllBytes(), StandardCharsets.UTF_8).lines()
-          .map(line -> line.replaceFirst("#.*", "").strip())
-          .filter(name -> !name.isEmpty())
-          .forEach(name -> packages.add(Edit.packageOf(name.replace('.', '/'))));
+  private static List<String> packagesOfSuites() throws IOException {
+    var packages = new ArrayList<String>();
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    for (URL list :
+        Collections.list(loader.getResources("META-INF/services/" + Suite.class.getName()))) {
+      try (InputStream in = list.openStream()) {
+        new String(in.readAllBytes(), StandardCharsets.UTF_8)
+            .lines()
+            .map(line -> line.replaceFirst("#.*", "").strip())
+            .filter(name -> !name.isEmpty())
+            .forEach(name -> packages.add(Edit.packageOf(name.replace('.', '/'))));
+      }
     }
+    return packages;
   }
-  return packages;
-}
 
-Probes probes() {
+  Probes probes() {
     return probes;
   }
 

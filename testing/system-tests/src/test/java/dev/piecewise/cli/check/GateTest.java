@@ -113,21 +113,24 @@ public class GateTest {
   }
 
   @Test
-void anEditThatOnlyPartialSamplesReachHasNotPassed() throws Exception {
-  assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
-  source = source.replace("of(\"b\")", """
-      of("b"), of("far").search(Search.deep(Bounds.standard(), 1L << 50, 5))
-          .reaches("the moon", view -> view.crashes() > 0)\
-      """);
-  for (int run = 0; run < 2; run++) {
-    JsonNode gate = check("12s");
-    assertThat(texts(gate.at("/edit/reached_by"))).containsExactly("far");
-    assertThat(gate.at("/checks/2/result").asText()).isEqualTo("sampled");
-    assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+  void anEditThatOnlyPartialSamplesReachHasNotPassed() throws Exception {
+    assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
+    source =
+        source.replace(
+            "of(\"b\")",
+            """
+            of("b"), of("far").search(Search.deep(Bounds.standard(), 1L << 50, 5))
+                .reaches("the moon", view -> view.crashes() > 0)\
+            """);
+    for (int run = 0; run < 2; run++) {
+      JsonNode gate = check("12s");
+      assertThat(texts(gate.at("/edit/reached_by"))).containsExactly("far");
+      assertThat(gate.at("/checks/2/result").asText()).isEqualTo("sampled");
+      assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+    }
   }
-}
 
-@Test
+  @Test
   void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
     source =
         source.replace(
