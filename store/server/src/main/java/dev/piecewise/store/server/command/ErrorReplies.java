@@ -33,11 +33,6 @@ public final class ErrorReplies {
 
   private ErrorReplies() {}
 
-  /** What a call is told if it had no effect, and never will. */
-  public static Problem refusalOf(Call call) {
-    return call instanceof Call.Concurrent ? TRY_AGAIN : REFUSED;
-  }
-
   /** What a data command says when one of its operations is false. */
   public static Problem of(OpFailure why) {
     return switch (why) {
