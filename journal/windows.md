@@ -60,6 +60,14 @@ At three times the peak, clients that accept a refusal kept 73% of it, in one ru
 The first door parsed what it refused, and no longer capped its refusals. Stubborn clients at three times the peak then drew 1.3 million refusals a second, commits fell to a tenth, and it never recovered.
 Nor did it after a pause of 1.9 s at 10,000 a second. So a socket now skips a shed `TXN` or `GET` by its name.
 
+That was measured on three cores and not five, once each:
+
+| Scene | Result |
+|---|---|
+| Stubborn clients offer 12,900 a second for 4 s | 3,700 were committed, about half of the best second. The backlog then drained in 9 s |
+| A pause of 1.9 s at 3,000 a second, after a warm-up of 60 s | The p99 was back after 6.8 s, with 18 needless changes of leader |
+| 4,000 or 10,000 a second, after a warm-up of 15 s | It had collapsed before any pause. At 4,000 it was draining when the run ended |
+
 ### The coordinator's own cost
 
 It takes about 12 µs of a commit, and the connection 5. Routes in a flat array of slots, with a request's kind worked out once, gained nothing that `steps` could show (+6%, quartiles −4 and +7), and were reverted.
@@ -73,3 +81,7 @@ A shard's permits are divided by the number of nodes and not granted by its lead
 
 Each attempt in doubt asked every replica of a silent shard several times a second, for ever. One message for many attempts would have needed a new request in the shard's model.
 A budget of four questions for each silent shard needs none, and each answer lets four more go. In `SilentShardTest`, 500 attempts are resolved within 500 ms of the link's return.
+
+## Left open
+
+One connection carried 8,000 transfers a second with a p99 of 151 ms on five cores, and fell behind at 12,000. Pipelines of plain commands are as they were.
