@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.nio.channels.OverlappingFileLockException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -108,6 +109,15 @@ public final class DurableFiles {
       case NotDirectoryException e -> e.getFile() + " is not a folder";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     };
+  }
+
+  /** Locks a file until it is closed. False if any process holds it, this one included. */
+  public static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
   }
 
   public static void force(Path folder) throws IOException {

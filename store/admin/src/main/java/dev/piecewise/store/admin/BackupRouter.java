@@ -57,6 +57,10 @@ final class BackupRouter implements AutoCloseable {
       throws InterruptedException {
     ClusterSnapshot known = cluster;
     for (Replica replica : replicasOf(slot, known.atlas())) {
+      if (!known.reports().containsKey(replica.node())) {
+        // Whatever listens at its address may belong to a copy of the cluster.
+        continue;
+      }
       // Subscribers are random, so the sum keeps the requests of two backups apart.
       Optional<Backup.Reply> reply =
           connections

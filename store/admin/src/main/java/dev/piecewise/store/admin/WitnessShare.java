@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piecewise.store.server.node.StateFolder;
 import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,10 +26,7 @@ record WitnessShare(Path witness, Path systemRoot, Path receipts) {
   private static final String MOUNT_POINT = "mount-point";
 
   static WitnessShare onThisMachine(Path witness) {
-    String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path folder =
-        state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local/state") : Path.of(state);
-    return new WitnessShare(witness, Path.of("/"), folder.resolve("piecewise/witnesses"));
+    return new WitnessShare(witness, Path.of("/"), StateFolder.path().resolve("witnesses"));
   }
 
   /** Ends the verb if anything shows that the share is missing. */

@@ -2,6 +2,7 @@ package dev.piecewise.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.cli.Verb;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class BackupAuditTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;

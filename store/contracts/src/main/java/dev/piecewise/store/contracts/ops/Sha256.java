@@ -12,10 +12,14 @@ public final class Sha256 {
 
   /** The digest of the first bytes of an array. */
   public static byte[] of(byte[] text, int length) {
+    MessageDigest digest = newDigest();
+    digest.update(text, 0, length);
+    return digest.digest();
+  }
+
+  public static MessageDigest newDigest() {
     try {
-      var digest = (MessageDigest) PRISTINE.clone();
-      digest.update(text, 0, length);
-      return digest.digest();
+      return (MessageDigest) PRISTINE.clone();
     } catch (CloneNotSupportedException impossible) {
       throw new AssertionError("the JDK's digests can be cloned", impossible);
     }

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.contracts.backup.Backup;
@@ -113,7 +114,7 @@ public record BackupFolder(Path path, BackupManifest manifest) {
   }
 
   private DigestInputStream open(DataFile file) throws IOException {
-    return new DigestInputStream(Files.newInputStream(pathOf(file)), sha256());
+    return new DigestInputStream(Files.newInputStream(pathOf(file)), Sha256.newDigest());
   }
 
   private void requireChecksum(DataFile file, DigestInputStream read) throws IOException {
@@ -129,18 +130,10 @@ public record BackupFolder(Path path, BackupManifest manifest) {
   /** White space is left out, so that the layout of the JSON may change. */
   private static String checksumOf(BackupManifest manifest) {
     byte[] text = Json.write(manifest).replaceAll("\\s", "").getBytes(UTF_8);
-    return HexFormat.of().formatHex(sha256().digest(text));
+    return HexFormat.of().formatHex(Sha256.newDigest().digest(text));
   }
 
   private static IOException damaged(Path file, String how) {
     return new IOException("the backup is damaged: " + file + " " + how);
-  }
-
-  static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.runtime.codec.Codec;
@@ -165,7 +166,7 @@ public final class BackupSpool implements BackupSink {
     private DataFile merge() throws IOException {
       Path path = data.resolve(DataFile.nameOf(section, slots.first()));
       try (var file = FileChannel.open(path, CREATE_NEW, WRITE)) {
-        var summed = new DigestOutputStream(Channels.newOutputStream(file), BackupFolder.sha256());
+        var summed = new DigestOutputStream(Channels.newOutputStream(file), Sha256.newDigest());
         var out = new DataOutputStream(new BufferedOutputStream(summed, BackupFolder.BUFFER_BYTES));
         var merger = new PageMerger(new Pages(), (name, content) -> write(out, name, content));
         for (int bin = firstBin; bin < firstBin + binsInAPart; bin++) {

@@ -44,7 +44,7 @@ public final class BackupWriter implements Closeable {
     DurableFiles.create(folder.resolve(UNFINISHED));
     var lock = FileChannel.open(folder.resolve(UNFINISHED).resolve("lock"), CREATE, WRITE);
     try {
-      if (!isGranted(lock)) {
+      if (!DurableFiles.tryLock(lock)) {
         throw new IOException("another backup is writing to " + folder);
       }
       requireUnused(folder);
@@ -96,14 +96,6 @@ public final class BackupWriter implements Closeable {
       throw new IOException(folder + " holds a backup already, which is never overwritten");
     } else if (!names.isEmpty() && !(names.contains(UNFINISHED) && LEFTOVERS.containsAll(names))) {
       throw new IOException(folder + " is not empty");
-    }
-  }
-
-  private static boolean isGranted(FileChannel lock) throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
     }
   }
 }

@@ -68,21 +68,13 @@ public final class BulkLoader implements AutoCloseable {
       DurableFiles.create(scratch);
       Path file = scratch.resolve("lock");
       var lock = FileChannel.open(file, CREATE, WRITE);
-      if (!isGranted(lock) || !Files.exists(file)) {
+      if (!DurableFiles.tryLock(lock) || !Files.exists(file)) {
         lock.close();
         throw new StartRefused(scratch.getParent() + " is in use by another load.");
       }
       return new BulkLoader(scratch, lock);
     } catch (IOException failure) {
       throw refusal(failure);
-    }
-  }
-
-  private static boolean isGranted(FileChannel lock) throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RequestReader;
@@ -38,7 +39,7 @@ public final class CommandFiles implements KeySource {
   /** Reads the files for the first time. */
   public CommandFiles(List<Path> files) throws IOException {
     this.files = List.copyOf(files);
-    MessageDigest ofAll = sha256();
+    MessageDigest ofAll = Sha256.newDigest();
     for (Path file : files) {
       try (var bytes = open(file)) {
         bytes.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), ofAll));
@@ -53,7 +54,7 @@ public final class CommandFiles implements KeySource {
       throw new IOException(
           file + " is not a regular file, and has to be read twice: save its commands in one");
     }
-    return new DigestInputStream(Files.newInputStream(file), sha256());
+    return new DigestInputStream(Files.newInputStream(file), Sha256.newDigest());
   }
 
   @Override
@@ -101,13 +102,5 @@ public final class CommandFiles implements KeySource {
     return words.size() == 3
         && words.getFirst().utf8().equalsIgnoreCase("SET")
         && words.get(1).length() <= RequestLimits.KEY_BYTES;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

@@ -32,12 +32,10 @@ record LatestFounding(List<Path> files) {
     Path parent = data.resolve("..").normalize();
     String node = parent + "\n" + config.layout() + "\n" + config.node(id).peer();
     String name = "founding-" + UUID.nameUUIDFromBytes(node.getBytes(UTF_8));
-    String given = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-    Path state =
-        given.isEmpty() ? Path.of(System.getProperty("user.home"), ".local/state") : Path.of(given);
+    Path state = StateFolder.path();
     Path beside = parent.resolve(".piecewise-" + name);
     return new LatestFounding(
-        state.isAbsolute() ? List.of(beside, state.resolve("piecewise", name)) : List.of(beside));
+        state.isAbsolute() ? List.of(beside, state.resolve(name)) : List.of(beside));
   }
 
   /** Refuses a data folder whose founding this machine has left for another. */
