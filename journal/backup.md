@@ -60,7 +60,7 @@ Those two runs differ in too much to say what each change gave. Neither shows th
 
 No bug in the protocol. A first test on processes had no writes during its backup, and so missed that the spool's codec could not encode a change. The first test under load found it.
 
-Of eight planted bugs, the first five checks found seven, each within 15 s of CPU. `child-does-not-depend-on-its-parent` needs a reader that is behind on the parent's log, has all its pages, and has not heard of the split.
+Of eight planted bugs, the first five checks found seven, each within 15 s of the check that found it. `child-does-not-depend-on-its-parent` needs a reader that is behind on the parent's log, has all its pages, and has not heard of the split.
 So the driver now often reads no changes before its last page, and `backup.split-meanwhile` starts from such states. It then took 29 runs.
 That laziness hid `large-value-keeps-its-pages-sequence`, until its check got a workload of nothing but appends.
 
