@@ -2,8 +2,8 @@ package dev.piecewise.store.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piecewise.store.server.node.StateFolder;
 import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.server.node.StateFolder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

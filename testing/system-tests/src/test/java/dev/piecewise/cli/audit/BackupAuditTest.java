@@ -2,11 +2,11 @@ package dev.piecewise.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.cli.Verb;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;

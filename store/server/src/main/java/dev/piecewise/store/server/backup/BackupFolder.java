@@ -2,10 +2,10 @@ package dev.piecewise.store.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.store.server.backup.BackupManifest.DataFile;
 import dev.piecewise.store.server.node.Json;
 import java.io.BufferedInputStream;
@@ -17,8 +17,6 @@ import java.io.StreamCorruptedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
 

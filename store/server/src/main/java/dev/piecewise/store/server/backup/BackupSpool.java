@@ -5,13 +5,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.disk.RowSorter;
 import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.SlotRange;

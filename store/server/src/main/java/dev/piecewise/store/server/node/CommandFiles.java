@@ -1,7 +1,7 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RequestReader;
 import dev.piecewise.store.server.resp.RespRequest;
@@ -15,7 +15,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
