@@ -17,7 +17,6 @@ import dev.piecewise.store.table.StoredTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -68,21 +67,13 @@ public final class BulkLoader implements AutoCloseable {
       DurableFiles.create(scratch);
       Path file = scratch.resolve("lock");
       var lock = FileChannel.open(file, CREATE, WRITE);
-      if (!isGranted(lock) || !Files.exists(file)) {
+      if (!DurableFiles.tryLock(lock) || !Files.exists(file)) {
         lock.close();
         throw new StartRefused(scratch.getParent() + " is in use by another load.");
       }
       return new BulkLoader(scratch, lock);
     } catch (IOException failure) {
       throw refusal(failure);
-    }
-  }
-
-  private static boolean isGranted(FileChannel lock) throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
     }
   }
 
