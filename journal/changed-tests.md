@@ -847,11 +847,15 @@ and that is the promise which the patch's header names.
 | `NodeAgentTest.anObjectionFromARestartedReplicaLeavesTheMatterToItsSilentFellow` | Also demands that the objector's slots are unchecked | Stricter |
 | `LogBudgetTest.aCopierThatDiesHoldsNoMoreThanAnyDeadFollower` | 7 commands are kept, where it was 8 | The two entries that demote the copier count towards the same bytes |
 | `RaftStates.isSettled` | Demands of each assigned node what it did of each voter, and that it votes | Stricter |
-| The bugs `restarted-log-trusts-its-dependencies` and `read-outlasts-a-recovery` | Each patch also ignores a restarted replica's objection | That objection is a second guard now, and hid both |
+| The bugs `restarted-log-trusts-its-dependencies` and `read-outlasts-a-recovery` | Each patch also ignores a restarted replica's objection | That objection is a second guard now, and hid both. That part alone passed 12,472 runs of `store.rollback.after-a-commit` |
 | `RecoverTest.splitsThatOnlyTheTablesRememberGetTheirOwnChildren`, `.aChildThatOnlyTheTablesRememberIsRestartedFromThem` | The directory has three nodes of its own, whose tables go back too. The assertions stay, and the second also demands that the topology lacks the split | A table is also saved by time. In the one of 11 runs that failed, the cluster had run for about 50 s, and in the others for 42 s at most. So the directory's table had the splits, and `recover` rightly used them |
 | `DuplicateIdTest`, `DurabilityTest.aDamagedNodeDoesNotCountUntilItHasCaughtUp` | Run with `--demote-after=0` | Their scenes need a paused node to keep its vote, as it did before there was demotion |
 | `OldDisksTest.twoOldDisksAndARunningNodeThatMissedTheWriteElectNobody` | Waits for three records in the witness, where it slept for 3 s | The same on a fast machine |
 | `MovedPeerTest.aNodeThatHasJoinedRemembersAPeersNewAddressAcrossARestart` | The moved node keeps its `http` address | Members have gained that field |
+| `HotLeadersTest` | Each client reads both hot shards in turn. The assertion stays | It assumes two equal weights. With clients of their own the leads parted too, but the nodes led 1, 7 and 4 shards, as unequal weights would have it |
+| `LargeClusterTest` | Gives its verdict on B230 at the end | So that the later scenes and the audit run. It still fails |
+| `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`, now `.aSplitWaitsForThatRecoveryAndNoWatchOutlivesTheLossInItsChild` | The split must wait until `recover`, which so names the parent. The watch is tried after the split, as before | A shard in that state may no longer split |
+| `StalledRepairsTest` | Counts the unavailable shards in the status that it has awaited, and not in a second one | The second once had 15 for 14, probably in a hand-over of the lead |
 | `TestCluster.pause` | Returns once every thread has stopped | A signal takes effect later |
 # For former witnesses
 
@@ -902,6 +906,13 @@ and that is the promise which the patch's header names.
 | The coordinator's `CoordinatorTest` and `SharedMemoryTest` | Their coordinator makes no passes before it locks | Five of their tests are about the locking read, which remains. No assertion has changed. `SnapshotReadTest` has the same cases for passes |
 | The older `store.rollback` checks | The same | They explore just what they did, and keep their stored traces. Two new ones, `unlocked-reads…`, make passes |
 
+# Step rules and drawn settings
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Every deep check of the store | Its machines are held to step rules | Its runs and promises are as they were |
+| The checks with `drawingSettings()` | They make an eighth more runs, with drawn settings | The declared runs come first, with the same seeds. A goal may now also be reached in an added run |
+| `CatalogueTest`'s schedules, and stored traces | They are played without step rules | They had none, and must still end in the violation that they name |
 # For the cheaper log, codec and table
 
 | Test | Change | Why it is as strict |
@@ -912,3 +923,9 @@ and that is the promise which the patch's header names.
 # A leader that may be missing
 
 `ConformTest.aClusterWithDataConformsThroughAKillASplitAndAMove` now waits until shard 0 has a leader before it kills that one. During an election it would have thrown. Whether that was its one failure on a slow machine is unknown: four runs on one or two crowded cores all passed.
+
+# Rare goals of checks with few runs
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Every deep check of fewer than 75 runs, after `whole.resharding-progress` missed `replica erased` | A search that has missed a goal goes on for at least 600 runs, and not just for eight times its declared ones | Goals, bounds and seeds are as they were, and the old runs come first. The goal had not become rarer: 5,000-step runs with faults erased 59 replicas in 1,069 runs before the changes that preceded the failure, and 108 in 1,134 after. So its 108 runs had passed by luck. A goal that becomes a few times rarer is now noticed later |

@@ -23,6 +23,7 @@ public final class CpuScheduler {
   private static final double GROWTH = 0.25;
 
   private static final double FAVOUR = 3;
+  private static final double URGENCY = 12;
 
   private final List<Turn> waiting = new ArrayList<>();
   private int free;
@@ -41,6 +42,7 @@ public final class CpuScheduler {
   public final class Share {
     private final double weight;
     private volatile BooleanSupplier favoured = () -> false;
+    private volatile BooleanSupplier urgent = () -> false;
     private volatile double emphasis = 1;
     private volatile ProbeHits hits;
     private long usedNanos;
@@ -52,6 +54,11 @@ public final class CpuScheduler {
     /** A search that has yet to get where it must would otherwise end without a verdict. */
     public void favourWhile(BooleanSupplier behind) {
       favoured = behind;
+    }
+
+    /** One that has yet to finish a run has shown nothing at all. */
+    public void urgeWhile(BooleanSupplier empty) {
+      urgent = empty;
     }
 
     public boolean isBehind() {
@@ -82,7 +89,8 @@ public final class CpuScheduler {
     void take(SearchWorker searchWorker) {
       Turn last = searchWorker.turn;
       if (last == null || System.nanoTime() - last.endNanos > 0) {
-        var next = new Turn(this, favoured.getAsBoolean() ? FAVOUR * weight : weight);
+        var next =
+            new Turn(this, weight * (urgent.getAsBoolean() ? URGENCY : isBehind() ? FAVOUR : 1));
         synchronized (CpuScheduler.this) {
           waiting.add(next);
           searchWorker.endTurn();

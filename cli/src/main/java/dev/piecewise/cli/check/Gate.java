@@ -10,10 +10,14 @@ import dev.piecewise.checker.aim.Probe;
 import dev.piecewise.checker.aim.Probes;
 import dev.piecewise.checker.cache.ClassPath;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -38,14 +42,31 @@ final class Gate {
    *
    * @param recalls whether to look at the versions that have passed before
    */
-  Gate(Path verdicts, boolean recalls, Consumer<String> say) {
+  Gate(Path verdicts, boolean recalls, Consumer<String> say) throws IOException {
     baselines = new Baselines(verdicts.resolve("passed-versions"));
     this.say = say;
     project =
-        ServiceLoader.load(Suite.class).stream()
-            .map(it -> PROJECT.matcher(it.type().getPackageName()).replaceFirst("$1"))
+        packagesOfSuites().stream()
+            .map(it -> PROJECT.matcher(it).replaceFirst("$1"))
             .collect(Collectors.toSet());
     probes = probeEdit(recalls);
+  }
+
+  /** A service loader would load the suites' classes, which could then get no probes. */
+  private static List<String> packagesOfSuites() throws IOException {
+    var packages = new ArrayList<String>();
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    for (URL list :
+        Collections.list(loader.getResources("META-INF/services/" + Suite.class.getName()))) {
+      try (InputStream in = list.openStream()) {
+        new String(in.readAllBytes(), StandardCharsets.UTF_8)
+            .lines()
+            .map(line -> line.replaceFirst("#.*", "").strip())
+            .filter(name -> !name.isEmpty())
+            .forEach(name -> packages.add(Edit.packageOf(name.replace('.', '/'))));
+      }
+    }
+    return packages;
   }
 
   Probes probes() {
