@@ -19,6 +19,16 @@ and the backlog fed itself while they were interpreted. A limit of 100 had a p99
 **The warm-up** now has three scratch nodes. It stalls them, sends a backlog with copies through two, and then stops one. Founders of a large cluster run it before they meet.
 Run after their machines had started, it came with needless elections. Type speculation is off too, since it caused about half of the remaining deoptimizations at a pause; its cost was not measured.
 
+It also uses up a connection's allowance for replies, which every node otherwise met for the first time in the same second. The runs on twelve nodes elsewhere on this page had no warm-up, since its first form missed the clusters of `up`.
+**With no fault, its gain was not shown.** In alternating runs of 12 s on the EPYC, with default settings:
+
+| p99, ms | 20,000 a second | 25,000 a second |
+|---|---|---|
+| Without, at 868163aa | 501; 486; 270 | 30; 589; 524 |
+| With, at 247cf4b6 | 910; 43; 648 | 669; 31; 465 |
+
+So something else begins most of these stalls, and we did not find it.
+
 **The collector stays G1.** On twelve nodes its pauses had a median of 4.8 ms and a longest of 21, against 3.9 and 15 for the parallel one. That saved up to 17% of the CPU in one pair of runs, and next to nothing in another.
 Its full collections were never reached, and would probably cause elections. Twice the threads for the collector and the compiler changed little.
 

@@ -16,7 +16,7 @@ A busy loop then sleeps until its next round, of at most 1 ms. A quiet one block
 
 ## Figures
 
-**Each is one step of 4 to 8 s, so a p99 can differ tenfold by chance.** Every audit passed. Three nodes of one loop on five Xeon cores, with 64 shards at 6,000 transfers a second:
+**Each is one step of 4 to 8 s, so a p99 can differ tenfold by chance.** Every audit that we read passed. Three nodes of one loop on five Xeon cores, with 64 shards at 6,000 transfers a second:
 
 | | CPU µs a commit | Of the loops | Of the network thread | p50 / p99 ms |
 |---|---|---|---|---|
@@ -35,8 +35,8 @@ Twelve nodes and 256 shards on a 32-core EPYC, with a million accounts and the b
 | 2 | 2 ms | 25 / 88, 825 | 315 / 1,294, 764 |
 | 2 | 3 ms | | 406 / 2,953, 741 |
 
-So a node with three processors gets one loop. Rounds of 0.5 ms cost 17 to 30% more CPU at 30,000, with a p99 of 39, 377 and 823 ms. A sync that wakes its loop cost 2 to 14% more there,
-and over twelve pairs of steps its p99 was better in six. Neither was kept.
+So a node with three processors gets one loop. Rounds of 0.5 ms cost 17 to 30% more CPU at 30,000, with a p99 of 39, 377 and 823 ms. A sync that wakes its loop cost up to 14% more there,
+and its p99 was better in about half of twelve pairs of steps. Neither was kept.
 
 **With the default options, 40,000 a second is missed on that EPYC.** One loop kept up at 30,000 in some steps (14 / 140 ms at 435 µs) and not in others (172 / 822), with the busiest loop over 90% full.
 Even at 15,000 to 25,000, single stalls put the p99 between 121 and 1,689 ms. At 35,000 it fell behind.
@@ -47,4 +47,5 @@ For 40,000 a second with loops that are not full, that has to be under 190. In a
 ## Wrong guesses
 
 - That a second loop would help once the first was 90% full. It doubles the turns and the writes, and the machine's 32 processors are hyperthreads.
+- That two connections for each link are enough. A node with four loops dials four to a peer with one, which kept closing the third. The whole suite found that.
 - That longer rounds would buy throughput. They save CPU until waits at hot accounts pass 100 ms, and then the clients' copies cost more than was saved.
