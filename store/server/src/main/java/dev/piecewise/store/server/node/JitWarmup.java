@@ -1,12 +1,12 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.server.connection.ConnectionSettings;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.connection.ConnectionSettings;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -204,7 +204,9 @@ final class JitWarmup {
     }
   }
 
-  /** They use up a connection's allowance for replies, as every client does after a minute or so. */
+  /**
+   * They use up a connection's allowance for replies, as every client does after a minute or so.
+   */
   private String rareReads() {
     commands.setLength(0);
     int reads = 20;
