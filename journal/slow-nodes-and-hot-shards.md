@@ -7,7 +7,7 @@ Placement counted a shard with seven times the mean load as one.
 
 The directory logs each node's silence with the marks that it writes every second anyway, so there is no new write. A new leader adds that to its own count once the node has missed a report. Only its own count lets a node be declared lost.
 A hand-back that fails doubles the wait for the next, up to 64 times.
-Any suspicion, even of 50 ms, used to restart that wait, and now only a missed heartbeat does. `PlacementTest` once saw no hand-back in 55 s on a crowded machine. This is the one cause that we found by reading; the run was not reproduced.
+Any suspicion, even of 50 ms, used to restart that wait, and now only a missed heartbeat does. That was a wrong guess at why `PlacementTest` saw no hand-back in 55 s. The cause was that a node with one event loop kept closing the connections of a peer with four, which so suspected it for ever.
 
 ## What is slow?
 

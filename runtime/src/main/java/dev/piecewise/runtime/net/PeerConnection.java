@@ -228,6 +228,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         network.limiter().recognized(channel);
       }
       link = peer.linkOf(thread);
+      if (!dialled) {
+        link.accepted(channel, theirs.thread());
+      }
       link.connected(channel);
     }
   }

@@ -1,5 +1,7 @@
 package dev.piecewise.runtime.net;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -41,6 +43,9 @@ final class PeerLink {
 
   /** Came before {@link #current}, and the peer may still be using it. Any older one is closed. */
   private Channel previous;
+
+  /** The newest that each of the peer's threads has dialled. It may have more than this node. */
+  private final Map<Integer, Channel> accepted = new HashMap<>();
 
   /** Has not finished its handshake. */
   private Channel dialling;
@@ -112,6 +117,12 @@ final class PeerLink {
     return taken;
   }
 
+  /** The peer goes on using this connection, whichever this node sends on. */
+  void accepted(Channel channel, int peersThread) {
+    accepted.put(peersThread, channel);
+    channel.closeFuture().addListener(_ -> accepted.remove(peersThread, channel));
+  }
+
   void connected(Channel channel) {
     if (channel.equals(dialling)) {
       dialling = null;
@@ -127,7 +138,7 @@ final class PeerLink {
     if (current == null) {
       return;
     }
-    if (previous != null) {
+    if (previous != null && !accepted.containsValue(previous)) {
       previous.close();
     }
     previous = current;
