@@ -852,7 +852,7 @@ and that is the promise which the patch's header names.
 | `DuplicateIdTest`, `DurabilityTest.aDamagedNodeDoesNotCountUntilItHasCaughtUp` | Run with `--demote-after=0` | Their scenes need a paused node to keep its vote, as it did before there was demotion |
 | `OldDisksTest.twoOldDisksAndARunningNodeThatMissedTheWriteElectNobody` | Waits for three records in the witness, where it slept for 3 s | The same on a fast machine |
 | `MovedPeerTest.aNodeThatHasJoinedRemembersAPeersNewAddressAcrossARestart` | The moved node keeps its `http` address | Members have gained that field |
-| `HotLeadersTest` | Each client reads both hot shards in turn. The assertion stays | It assumes two equal weights. With clients of their own the leads parted too, but the nodes led 1, 7 and 4 shards, as unequal weights would have it |
+| `HotLeadersTest` | Each client reads both hot shards in turn. A hot leader may lead three shards, where it was two, and the third node must lead seven or more | It assumes two equal weights. With clients of their own the leads parted too, but the nodes led 1, 7 and 4 shards, as unequal weights would have it. The bound was wrong too: two weights of 6 and ten of 1 make 22, so one node has 8, and it may be a hot one. The bound's change has had no review |
 | `LargeClusterTest` | Gives its verdict on B230 at the end | So that the later scenes and the audit run. It still fails |
 | `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`, now `.aSplitWaitsForThatRecoveryAndNoWatchOutlivesTheLossInItsChild` | The split must wait until `recover`, which so names the parent. The watch is tried after the split, as before | A shard in that state may no longer split |
 | `StalledRepairsTest` | Counts the unavailable shards in the status that it has awaited, and not in a second one | The second once had 15 for 14, probably in a hand-over of the lead |

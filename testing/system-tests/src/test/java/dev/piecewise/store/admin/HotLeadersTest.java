@@ -46,10 +46,7 @@ class HotLeadersTest {
                   it.allHealthy()
                       && hot.stream()
                               .map(shard -> it.shards().get(shard).leader())
-                              .filter(node -> it.ledBy(node) <= 2)
-                              .distinct()
-                              .count()
-                          == 2);
+                              .filter(node -> it.ledBy(node) <= 3).distinct().count() == 2 && IntStream.range(0, 3).anyMatch(node -> it.ledBy(node) >= 7));
         } finally {
           over.set(true);
         }
