@@ -6,10 +6,12 @@ import dev.piecewise.audit.operator.Json;
 import dev.piecewise.audit.trial.Report;
 import dev.piecewise.cli.Verb;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class BackupAuditTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;

@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Sha256;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RequestReader;
 import dev.piecewise.store.server.resp.RespRequest;
@@ -14,7 +15,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -38,7 +38,7 @@ public final class CommandFiles implements KeySource {
   /** Reads the files for the first time. */
   public CommandFiles(List<Path> files) throws IOException {
     this.files = List.copyOf(files);
-    MessageDigest ofAll = sha256();
+    MessageDigest ofAll = Sha256.newDigest();
     for (Path file : files) {
       try (var bytes = open(file)) {
         bytes.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), ofAll));
@@ -53,7 +53,7 @@ public final class CommandFiles implements KeySource {
       throw new IOException(
           file + " is not a regular file, and has to be read twice: save its commands in one");
     }
-    return new DigestInputStream(Files.newInputStream(file), sha256());
+    return new DigestInputStream(Files.newInputStream(file), Sha256.newDigest());
   }
 
   @Override
@@ -101,13 +101,5 @@ public final class CommandFiles implements KeySource {
     return words.size() == 3
         && words.getFirst().utf8().equalsIgnoreCase("SET")
         && words.get(1).length() <= RequestLimits.KEY_BYTES;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }
