@@ -1,12 +1,12 @@
 package dev.piecewise.runtime.net;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One thread's connection to a peer. It is dialled when there is a reason to, and closed once there

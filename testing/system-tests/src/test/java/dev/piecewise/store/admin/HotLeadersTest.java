@@ -46,7 +46,11 @@ class HotLeadersTest {
                   it.allHealthy()
                       && hot.stream()
                               .map(shard -> it.shards().get(shard).leader())
-                              .filter(node -> it.ledBy(node) <= 3).distinct().count() == 2 && IntStream.range(0, 3).anyMatch(node -> it.ledBy(node) >= 7));
+                              .filter(node -> it.ledBy(node) <= 3)
+                              .distinct()
+                              .count()
+                          == 2
+                      && IntStream.range(0, 3).anyMatch(node -> it.ledBy(node) >= 7));
         } finally {
           over.set(true);
         }
