@@ -13,7 +13,10 @@ sealed interface RoundRequest {
   /** The next pass of a read, which knows how to cut it. */
   record Pass(SnapshotRead read) implements RoundRequest {}
 
-  /** What the vote on a claim would be. */
+  /** Waits until a debit is likely to be paid, or is declined. */
+record Funds(Op debit) implements RoundRequest {}
+
+/** What the vote on a claim would be. */
   record LookUp(IdClaim claim) implements RoundRequest {}
 
   /** The same, after the claim's deadline has expired if the id's shard agrees that it is past. */

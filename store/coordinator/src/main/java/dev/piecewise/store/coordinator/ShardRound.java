@@ -33,6 +33,10 @@ interface ShardRound {
             : read(attemptId, partitionedTransaction.parts().getFirst(), self);
       }
       case RoundRequest.Pass(SnapshotRead read) -> read.nextRound(attemptId, map, self);
+      case RoundRequest.Funds(var debit) -> {
+        var read = new Shard.Read(attemptId, Subtransaction.of(debit), self);
+        yield new Query(attemptId, read.part().slot(), new Shard.AwaitFunds(read, transactionAge));
+      }
       case RoundRequest.LookUp(Subtransaction.IdClaim idClaim) ->
           read(attemptId, new Subtransaction(Optional.of(idClaim), List.of()), self);
       case RoundRequest.Expire(Subtransaction.IdClaim idClaim) -> {

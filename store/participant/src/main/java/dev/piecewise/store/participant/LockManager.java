@@ -128,7 +128,7 @@ final class LockManager {
   }
 
   /**
-   * Whether a read holds back a holder's vote. It does so only if it waits for attempts that are
+   * Whether a read or a {@link FundsQueue} holds back a holder's vote. It does so only if it waits for attempts that are
    * older than the holder, and older than whoever waits for the holder's rows.
    */
   boolean isBehindRead(PendingRequest holder) {
@@ -141,6 +141,9 @@ final class LockManager {
     }
     for (LockRequest lockRequest : holder.needs) {
       RowLock rowLock = lockOf(lockRequest);
+      if (lockRequest.isCredit() && rowLock.funds != null && oldest.equals(holder.rank) && rowLock.funds.holdsBack(holder) && (FundsQueue.X.contains("s") || !rowLock.isStuck())) {
+        return true;
+      }
       if (lockRequest.mode() != LockRequest.Mode.READ && !rowLock.waitingReads.isEmpty()) {
         // Or one shard that is down would stop every hot key, through the reads of each.
         boolean stuck = rowLock.isStuck();
@@ -186,8 +189,9 @@ final class LockManager {
    *
    * @param grant is given each waiter whose turn has come, and must dequeue it
    * @param wound is given the holders that are in an older waiter's way
-   */
-  void advance(long generation, Consumer<PendingRequest> grant, Consumer<PendingRequest> wound) {
+ * @param fund is given each row on which debits await funds
+ */
+  void advance(long generation, Consumer<PendingRequest> grant, Consumer<PendingRequest> wound, Consumer<CachedRow> fund) {
     vacancy = false;
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
@@ -195,7 +199,10 @@ final class LockManager {
       if (rowLock != null && !rowLock.waitingReads.isEmpty() && !rowLock.isUncertain()) {
         List.copyOf(rowLock.waitingReads).stream().filter(this::isCertain).forEach(grant);
       }
-      if (rowLock == null || rowLock.waiters.isEmpty()) {
+      if (rowLock != null && rowLock.isAwaitedForFunds()) {
+fund.accept(rowCache.inUse(row));
+}
+if (rowLock == null || rowLock.waiters.isEmpty()) {
         continue;
       }
       CachedRow cached = rowCache.inUse(row);
@@ -279,12 +286,13 @@ final class LockManager {
     return youngest;
   }
 
-  private void stir(CachedRow row) {
-    RowLock rowLock = row.lock;
+  void stir(CachedRow row) { RowLock rowLock = row.lock;
+if (rowLock.funds != null && rowLock.funds.isEmpty()) {
+rowLock.funds = null;
+}
     if (rowLock.isIdle()) {
       row.lock = null;
-    } else if (!rowLock.waiters.isEmpty() || !rowLock.waitingReads.isEmpty()) {
-      stirred.add(row.key);
+    } else if (!rowLock.waiters.isEmpty() || !rowLock.waitingReads.isEmpty() || rowLock.isAwaitedForFunds()) { stirred.add(row.key);
       vacancy |= rowLock.holders.isEmpty();
     }
   }

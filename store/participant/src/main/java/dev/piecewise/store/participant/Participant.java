@@ -405,7 +405,8 @@ public final class Participant implements Machine<Object> {
           case Shard.Withdraw withdraw -> withdraw.client();
           case Shard.Read read -> read.client();
           case Shard.JointRead joint -> joint.read().client();
-          case Shard.Expire expire -> expire.lookup().client();
+          case Shard.AwaitFunds funds -> funds.debit().client();
+case Shard.Expire expire -> expire.lookup().client();
           case Shard.Scan scan -> scan.client();
           case Shard.Count count -> count.client();
           case Shard.Probe probe -> probe.client();

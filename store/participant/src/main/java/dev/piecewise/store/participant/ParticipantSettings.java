@@ -50,7 +50,12 @@ public record ParticipantSettings(
       int pageRows,
       int clientsAdvised,
       int inlineBytes,
-      int loggedResultBytes) {}
+      int loggedResultBytes) {
+    /** With so many holders a row is busy enough for the {@link FundsManager}. */
+    int busyHolders() {
+      return FundsQueue.X.equals("OLD") ? 99999 : 3;
+    }
+  }
 
   /**
    * How long things may stall, counted in patrols.

@@ -77,7 +77,10 @@ final class PendingRequest implements RowTask {
    */
   boolean replySent = true;
 
-  /** Null unless this leader has cast a vote whose results it did not log. */
+  /** Null unless it is a read that {@linkplain Shard.AwaitFunds awaits funds} for this. */
+FundsQueue.Debit debit;
+
+/** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
   /** See {@link Shard.Prepare#id}. It is empty if an earlier leader voted. */
@@ -124,6 +127,16 @@ final class PendingRequest implements RowTask {
 
   static PendingRequest of(Shard.Read read) {
     return new PendingRequest(read.attempt(), Rank.OLDEST, List.of(), read.part(), read.client());
+  }
+
+  /** Anything but one debit that escrow can judge is simply read. */
+  static PendingRequest of(Shard.AwaitFunds funds) {
+    PendingRequest read = of(funds.debit());
+    List<LockRequest> needs = LockRequest.byKey(read.subtransaction.ops(), true).values();
+    if (read.isLockFreeRead() && needs.size() == 1 && needs.getFirst().isDebit()) {
+      read.debit = new FundsQueue.Debit(funds.age(), needs.getFirst().delta(), needs.getFirst().least());
+    }
+    return read;
   }
 
   static PendingRequest of(ShardRow.Prepared prepared) {

@@ -21,6 +21,7 @@ final class PrepareHandler {
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
   private final LockManager lockManager;
+private final FundsManager fundsManager;
   private final DeferredVoteReplies deferredVoteReplies;
   private final PreparedTransactions preparedTransactions;
   private final VoteGarbageCollector voteGarbageCollector;
@@ -54,6 +55,7 @@ final class PrepareHandler {
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
     this.lockManager = lockManager;
+fundsManager = new FundsManager(rowCache, lockManager, participantSettings.limits());
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
     this.largeValueLoader = largeValueLoader;
@@ -90,6 +92,11 @@ final class PrepareHandler {
     } else if (hasAnotherPartHere(pendingRequest)) {
       context.mark("refused an attempt from an undone split");
       refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+    } else if (pendingRequest.debit != null) {
+      awaitFunds(pendingRequest, context);
+    } else if (fundsManager.turnsAway(pendingRequest)) {
+      context.mark("refused a debit that lacks funds");
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
     } else if (lockManager.mayGo(pendingRequest, keyspace.judge().generation())) {
       vote(pendingRequest, context);
     } else if (lockManager.isClaimed(pendingRequest)) {
@@ -105,6 +112,18 @@ final class PrepareHandler {
       }
     } else {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
+    }
+  }
+
+  private void awaitFunds(PendingRequest read, Context context) {
+    if (!fundsManager.mustWait(read)) {
+      vote(read, context);
+    } else if (fundsManager.enqueue(read)) {
+      context.mark("waited for funds");
+      lockManager.forEachHeldKey(read, key -> context.observe(key, Wait.LOCK));
+      waiting.put(read.attemptId, read);
+    } else {
+      refuse(read, Vote.Refused.BUSY, context);
     }
   }
 
@@ -166,11 +185,16 @@ final class PrepareHandler {
       lockManager.advance(
           keyspace.judge().generation(),
           pendingRequest -> grant(stopWaiting(pendingRequest.attemptId), context),
-          holder -> preparedTransactions.wound(holder, context));
+          holder -> preparedTransactions.wound(holder, context),
+row -> {
+fundsManager.advance(row, read -> grant(stopWaiting(read.attemptId), context));
+deferredVoteReplies.stir();
+});
     } while (deferredVoteReplies.advance(context));
   }
 
   void patrol(Context context) {
+fundsManager.patrol();
     for (PendingRequest pendingRequest : List.copyOf(waiting.values())) {
       if (++pendingRequest.patrols >= patrolsBeforeRefusing) {
         refuse(stopWaiting(pendingRequest.attemptId), Vote.Refused.BUSY, context);
@@ -226,6 +250,12 @@ final class PrepareHandler {
   }
 
   private void vote(PendingRequest pendingRequest, Context context) {
+    if (pendingRequest.debit != null && fundsManager.goesAhead(pendingRequest)) {
+      // A refusal says nothing about the data, so it need not wait for anything.
+      context.send(pendingRequest.client, new Shard.Voted(pendingRequest.attemptId, pendingRequest.slot, Vote.Refused.BUSY, writePipeline.committedPosition()));
+      shardAdmission.finish(pendingRequest);
+      return;
+    }
     if (uncertainOutcomes.holdsBack(pendingRequest.subtransaction)
         || !largeValueLoader.allowVoteOn(pendingRequest)) {
       refuse(pendingRequest, Vote.Refused.BUSY, context);
@@ -367,7 +397,11 @@ final class PrepareHandler {
 
   private PendingRequest stopWaiting(AttemptId attemptId) {
     PendingRequest pendingRequest = waiting.remove(attemptId);
-    lockManager.dequeue(pendingRequest);
+    if (pendingRequest.debit != null) {
+fundsManager.dequeue(pendingRequest);
+} else {
+lockManager.dequeue(pendingRequest);
+}
     if (pendingRequest.isLockFreeRead()) {
       deferredVoteReplies.stir();
     }

@@ -24,7 +24,10 @@ final class RowLock {
   /** The reads that wait. They take no turn, and keep nobody from voting. */
   List<PendingRequest> waitingReads = List.of();
 
-  /** What all the holders have in common, while there are any. */
+  /** The {@link FundsManager}'s. Null unless a debit awaits funds here, or has money kept. */
+FundsQueue funds;
+
+/** What all the holders have in common, while there are any. */
   private LockRequest.Mode mode;
 
   private long generation;
@@ -192,7 +195,21 @@ final class RowLock {
   }
 
   boolean isIdle() {
-    return holders.isEmpty() && waiters.isEmpty() && waitingReads.isEmpty();
+    return holders.isEmpty() && waiters.isEmpty() && waitingReads.isEmpty() && !isAwaitedForFunds();
+  }
+
+  boolean isAwaitedForFunds() {
+    return funds != null && !funds.waiters.isEmpty();
+  }
+
+  /** What a balance becomes if the holders' debits commit, and none of their credits. */
+  long worstCase(long balance) {
+    return balance + (mode == LockRequest.Mode.ADD ? heldDebits : 0);
+  }
+
+  /** What it becomes if they all commit. */
+  long afterAll(long balance) {
+    return balance + (mode == LockRequest.Mode.ADD ? heldDelta : 0);
   }
 
   /** Whether a holder is so late that no read can expect the row to be certain soon. */

@@ -109,6 +109,13 @@ public final class Shard {
   }
 
   /**
+   * Reads what the vote on one debit would be, before its attempt begins, so that it holds nothing
+   * anywhere while it waits. A decline is as true as any read. Any other answer, and a refusal too,
+   * means that the attempt should begin now. The shard tries to keep the money for that age.
+   */
+  public record AwaitFunds(Read debit, TransactionAge age) implements Request {}
+
+  /**
    * Looks an id up, for a coordinator that thinks that the claim's deadline has passed. If the
    * shard agrees, it first makes every deadline up to that one expire, for good. So the answer is
    * {@link Vote.Known}, {@link Vote.Expired}, or a yes if the deadline is still open.

@@ -49,7 +49,8 @@ final class AnswerRules {
     switch (input) {
       case Shard.Read read -> questions.putIfAbsent(read.attempt(), sent);
       case Shard.JointRead joint -> note(joint.read());
-      case Shard.Expire expire -> questions.putIfAbsent(expire.lookup().attempt(), sent);
+      case Shard.AwaitFunds funds -> note(funds.debit());
+case Shard.Expire expire -> questions.putIfAbsent(expire.lookup().attempt(), sent);
       case Shard.Scan scan -> questions.putIfAbsent(scan.attempt(), sent);
       case Shard.Count count -> questions.putIfAbsent(count.attempt(), sent);
       case RecoveryPointCheck.Question it ->

@@ -66,7 +66,8 @@ final class OpenQueries {
     switch (recordedStep.message()) {
       case Shard.Read read -> took(read.attempt(), read.client(), replica);
       case Shard.JointRead(var read, _) -> took(read.attempt(), read.client(), replica);
-      case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
+      case Shard.AwaitFunds(var read, _) -> took(read.attempt(), read.client(), replica);
+case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
       case Shard.Scan scan -> took(scan.attempt(), scan.client(), replica);
       case Shard.Count count -> took(count.attempt(), count.client(), replica);
       case Shard.Voted voted -> close(voted.attempt(), replica, false, giveUp);

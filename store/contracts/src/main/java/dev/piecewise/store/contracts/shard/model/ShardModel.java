@@ -276,7 +276,8 @@ public final class ShardModel implements SharedModel<Object> {
         modelQueries.lookFor(read.attempt(), this::certainVote);
       }
       case Shard.JointRead joint -> take(joint.read(), modelShard, node);
-      case Shard.Expire expire -> {
+      case Shard.AwaitFunds funds -> take(funds.debit(), modelShard, node);
+case Shard.Expire expire -> {
         modelShard.deadlines.add(expire.untilMillis());
         take(expire.lookup(), modelShard, node);
       }
