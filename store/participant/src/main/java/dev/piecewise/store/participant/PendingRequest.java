@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.AttemptId;
@@ -77,7 +78,10 @@ final class PendingRequest implements RowTask {
    */
   boolean replySent = true;
 
-  /** Null unless this leader has cast a vote whose results it did not log. */
+  /** Null unless it is a read that {@linkplain Shard.AwaitFunds awaits funds} for this. */
+FundsQueue.Debit debit;
+
+/** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
   /** See {@link Shard.Prepare#id}. It is empty if an earlier leader voted. */
@@ -126,6 +130,16 @@ final class PendingRequest implements RowTask {
     return new PendingRequest(read.attempt(), Rank.OLDEST, List.of(), read.part(), read.client());
   }
 
+  /** Anything but one debit that escrow can judge is simply read. */
+  static PendingRequest of(Shard.AwaitFunds funds) {
+    PendingRequest read = of(funds.debit());
+    List<LockRequest> needs = LockRequest.byKey(read.subtransaction.ops(), true).values();
+    if (read.isLockFreeRead() && needs.size() == 1 && needs.getFirst().isDebit()) {
+      read.debit = new FundsQueue.Debit(funds.age(), needs.getFirst().delta(), needs.getFirst().least());
+    }
+    return read;
+  }
+
   static PendingRequest of(ShardRow.Prepared prepared) {
     var rank = new Rank(prepared.age(), prepared.attempt());
     return new PendingRequest(prepared.attempt(), rank, prepared.slots(), prepared.part(), null);
@@ -136,7 +150,11 @@ final class PendingRequest implements RowTask {
     return (onlyKey ? needs[needs.length - 1] : needsByKey.get(key)).cached;
   }
 
-  /** Only if it has a claim. */
+  VersionedValue cellOf(Bytes key) {
+return rowOf(key).cell();
+}
+
+/** Only if it has a claim. */
   CachedRow idRow() {
     return needs[0].cached;
   }

@@ -149,6 +149,10 @@ public final class CoordinatorChecks implements Suite {
             .refinement("refines.snapshots")
             .reachesMark(COMMITTED, "found a part unchanged", "locked for a snapshot")
             .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(0).mishaps(0), 2000, 400)),
+        CoordinatorScenario.large(CoordinatorWorkload.shortOfFunds())
+            .refinement("refines.funds")
+            .reachesMark(COMMITTED, DECLINED, "went on with a debit")
+            .search(Search.deep(LOOSE.crashes(0).damagedDisks(0).timers(2).mishaps(2), 1500, 300)),
         CoordinatorScenario.large(CoordinatorWorkload.ids())
             .forgetting()
             .refinement("refines.ids")
