@@ -1,27 +1,13 @@
 package dev.piecewise.store.coordinator;
 
-import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.ops.OpEvaluator;
-import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Subtransaction;
-import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.CommandResult;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.function.Consumer;
 
 /**
  * A transaction that begins with a debit. If that key is {@linkplain ShortKeys short}, it first
@@ -46,7 +32,10 @@ final class FundedTransaction implements CommandHandler {
   }
 
   static CommandHandler around(CommandHandler transaction, List<Op> ops, ShortKeys shortKeys) {
-    return  ops.size() > 1 && ops.getFirst() instanceof Op.Add add && add.delta() < 0 && add.floor() > Long.MIN_VALUE
+    return ops.size() > 1
+            && ops.getFirst() instanceof Op.Add add
+            && add.delta() < 0
+            && add.floor() > Long.MIN_VALUE
         ? new FundedTransaction(transaction, add, shortKeys)
         : transaction;
   }
@@ -65,7 +54,11 @@ final class FundedTransaction implements CommandHandler {
       goAhead();
       return true;
     }
-    boolean mayLackFunds = attempting && !hasWaited && refusal == Vote.Refused.CONFLICT && slot == Slots.of(debit.key());
+    boolean mayLackFunds =
+        attempting
+            && !hasWaited
+            && refusal == Vote.Refused.CONFLICT
+            && slot == Slots.of(debit.key());
     if (mayLackFunds) {
       shortKeys.add(debit.key());
     }

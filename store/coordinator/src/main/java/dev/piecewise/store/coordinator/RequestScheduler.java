@@ -34,7 +34,7 @@ final class RequestScheduler {
   private final AttemptIdGenerator attemptIdGenerator;
   private final AdmissionControl admission;
   private final RecoveryPointTracker recoveryPoints = new RecoveryPointTracker();
-private final ShortKeys shortKeys = new ShortKeys();
+  private final ShortKeys shortKeys = new ShortKeys();
 
   /** By the number of the round's attempt. */
   private final Map<Long, RunningRequest> running = new LinkedHashMap<>();
@@ -68,7 +68,8 @@ private final ShortKeys shortKeys = new ShortKeys();
   }
 
   void admit(OpenRequest open, Context context) {
-    CommandHandler commandHandler = CommandHandler.of(open.request.command(), coordinatorSettings, shortKeys);
+    CommandHandler commandHandler =
+        CommandHandler.of(open.request.command(), coordinatorSettings, shortKeys);
     if (open.request.command() instanceof Command.RunOnce && admission.spendLookUp()) {
       context.mark("admitted while clients resend");
       commandHandler.expectTwin();
@@ -219,7 +220,8 @@ private final ShortKeys shortKeys = new ShortKeys();
     } else if (shardRound.isStampCheck()) {
       runningRequest.stampChecked = true;
       start(runningRequest, context);
-    } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused taken, _) && runningRequest.commandHandler.takesRefusal(slot, taken)) {
+    } else if (reply instanceof Shard.Voted(_, int slot, Vote.Refused taken, _)
+        && runningRequest.commandHandler.takesRefusal(slot, taken)) {
       context.mark("went on with a debit");
       start(runningRequest, context);
     } else if (reply instanceof Shard.Voted(_, _, Vote.Refused refusal, _)) {

@@ -14,9 +14,9 @@ sealed interface RoundRequest {
   record Pass(SnapshotRead read) implements RoundRequest {}
 
   /** Waits until a debit is likely to be paid, or is declined. */
-record Funds(Op debit) implements RoundRequest {}
+  record Funds(Op debit) implements RoundRequest {}
 
-/** What the vote on a claim would be. */
+  /** What the vote on a claim would be. */
   record LookUp(IdClaim claim) implements RoundRequest {}
 
   /** The same, after the claim's deadline has expired if the id's shard agrees that it is past. */

@@ -1,25 +1,11 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Ref;
-import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
-import dev.piecewise.store.contracts.shard.AttemptId;
-import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.TransactionAge;
-import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.CommandResult;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.SequencedMap;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
@@ -30,9 +16,9 @@ import java.util.function.Consumer;
  */
 final class FundsManager {
   /** With fewer, a wait in the lock's queue is short, and cheaper than a second attempt. */
-private static final int BUSY_HOLDERS = 3;
+  private static final int BUSY_HOLDERS = 3;
 
-private final RowCache rowCache;
+  private final RowCache rowCache;
   private final LockManager lockManager;
   private final ParticipantSettings.Limits limits;
 
@@ -58,9 +44,12 @@ private final RowCache rowCache;
       }
     }
     RowLock lock = need.cached.lock;
-    return lock != null && prepare.spansShards() && need.isDebit()
+    return lock != null
+        && prepare.spansShards()
+        && need.isDebit()
         && (lock.funds != null || lock.holders.size() >= BUSY_HOLDERS)
-        && !hasMoneyFor(need.least(), need.cached) && meet(prepare.rank.age());
+        && !hasMoneyFor(need.least(), need.cached)
+        && meet(prepare.rank.age());
   }
 
   /** Whether a read that awaits funds has to queue. If not, it is ready for {@link #goesAhead}. */
@@ -110,7 +99,10 @@ private final RowCache rowCache;
     for (PendingRequest read : List.copyOf(queue.waiters)) {
       boolean hopeless = certain && balance.orElse(Long.MAX_VALUE) < read.debit.least();
       // Without holders nobody waits, since the attempts that money is kept for may never come.
-if (balance.isEmpty() || hopeless || lock.holders.isEmpty() || (first && queue.covers(read.debit.least(), lock.worstCase(balance.getAsLong())))) {
+      if (balance.isEmpty()
+          || hopeless
+          || lock.holders.isEmpty()
+          || (first && queue.covers(read.debit.least(), lock.worstCase(balance.getAsLong())))) {
         declined |= hopeless;
         grant.accept(read);
       } else {
@@ -136,7 +128,9 @@ if (balance.isEmpty() || hopeless || lock.holders.isEmpty() || (first && queue.c
     }
     long worstCase = row.lock.worstCase(balance.getAsLong());
     FundsQueue queue = row.lock.funds;
-    return queue == null ? worstCase >= least : queue.waiters.isEmpty() && queue.covers(least, worstCase);
+    return queue == null
+        ? worstCase >= least
+        : queue.waiters.isEmpty() && queue.covers(least, worstCase);
   }
 
   private static boolean isDeclined(FundsQueue.Debit debit, CachedRow row) {

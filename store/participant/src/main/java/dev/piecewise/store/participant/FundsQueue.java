@@ -1,27 +1,10 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.machine.Bytes;
-import dev.piecewise.machine.Context;
-import dev.piecewise.machine.Ref;
 import dev.piecewise.machine.Require;
-import dev.piecewise.store.contracts.ops.Op;
-import dev.piecewise.store.contracts.ops.Slots;
-import dev.piecewise.store.contracts.ops.OpEvaluator;
-import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
-import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.TransactionAge;
-import dev.piecewise.store.contracts.shard.Vote;
-import dev.piecewise.store.contracts.store.CommandResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.function.Consumer;
 
 /**
  * The debits that {@linkplain Shard.AwaitFunds wait for money} on one row before their attempts
@@ -33,7 +16,7 @@ import java.util.function.Consumer;
  * ever, but are not told until some debit has been declined.
  */
 final class FundsQueue {
-  
+
   private static final int PATROLS_RESERVED = 4;
 
   /** See {@link LockRequest#delta} and {@link LockRequest#least}. */
@@ -69,7 +52,9 @@ final class FundsQueue {
     waitingDelta -= read.debit.delta();
   }
 
-  /** {@code worstCase} is what the row is left with if its debits commit, and none of its credits. */
+  /**
+   * {@code worstCase} is what the row is left with if its debits commit, and none of its credits.
+   */
   boolean covers(long least, long worstCase) {
     return worstCase + reservedDelta >= least;
   }
@@ -102,8 +87,8 @@ final class FundsQueue {
   }
 
   /**
-   * Ends a look at the queue. A drain holds back only credits that are younger than all that it waits
-   * for, so two drains never wait for each other.
+   * Ends a look at the queue. A drain holds back only credits that are younger than all that it
+   * waits for, so two drains never wait for each other.
    *
    * @param afterAll what the row is left with if all its holders commit
    */
@@ -113,7 +98,8 @@ final class FundsQueue {
       return;
     }
     Debit first = waiters.getFirst().debit;
-    if (drainsUpTo == null && afterAll + reservedDelta + waitingDelta >= first.least() + first.delta()) {
+    if (drainsUpTo == null
+        && afterAll + reservedDelta + waitingDelta >= first.least() + first.delta()) {
       return;
     }
     drainsUpTo = null;

@@ -12,7 +12,6 @@ import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** The clients' keys and ids: what parts are judged by, and what committing them changes. */
 final class Keyspace {
@@ -28,8 +27,6 @@ final class Keyspace {
 
   /** Null unless a split is counting the keys that it copies. */
   private SplitCopy splitCopy;
-
-  
 
   Keyspace(
       RowCache rowCache,
@@ -100,7 +97,8 @@ final class Keyspace {
   Vote vote(PendingRequest request) {
     var mask = new VersionMask(lastLoss.name());
     Subtransaction part = mask.unmask(request.subtransaction);
-    return mask.mask(part, voteEvaluator.vote(part, request::cellOf, _ -> request.idRow().outcome()));
+    return mask.mask(
+        part, voteEvaluator.vote(part, request::cellOf, _ -> request.idRow().outcome()));
   }
 
   /** Makes the writes of a request on which {@code voter} said yes, or of a share of its part. */

@@ -128,8 +128,9 @@ final class LockManager {
   }
 
   /**
-   * Whether a read or a {@link FundsQueue} holds back a holder's vote. It does so only if it waits for attempts that are
-   * older than the holder, and older than whoever waits for the holder's rows.
+   * Whether a read or a {@link FundsQueue} holds back a holder's vote. It does so only if it waits
+   * for attempts that are older than the holder, and older than whoever waits for the holder's
+   * rows.
    */
   boolean isBehindRead(PendingRequest holder) {
     PendingRequest.Rank oldest = holder.rank;
@@ -141,7 +142,11 @@ final class LockManager {
     }
     for (LockRequest lockRequest : holder.needs) {
       RowLock rowLock = lockOf(lockRequest);
-      if (lockRequest.isCredit() && rowLock.funds != null && oldest.equals(holder.rank) && rowLock.funds.holdsBack(holder) && (FundsQueue.X.contains("s") || !rowLock.isStuck())) {
+      if (lockRequest.isCredit()
+          && rowLock.funds != null
+          && oldest.equals(holder.rank)
+          && rowLock.funds.holdsBack(holder)
+          && !rowLock.isStuck()) {
         return true;
       }
       if (lockRequest.mode() != LockRequest.Mode.READ && !rowLock.waitingReads.isEmpty()) {
@@ -189,9 +194,13 @@ final class LockManager {
    *
    * @param grant is given each waiter whose turn has come, and must dequeue it
    * @param wound is given the holders that are in an older waiter's way
- * @param fund is given each row on which debits await funds
- */
-  void advance(long generation, Consumer<PendingRequest> grant, Consumer<PendingRequest> wound, Consumer<CachedRow> fund) {
+   * @param fund is given each row on which debits await funds
+   */
+  void advance(
+      long generation,
+      Consumer<PendingRequest> grant,
+      Consumer<PendingRequest> wound,
+      Consumer<CachedRow> fund) {
     vacancy = false;
     while (!stirred.isEmpty()) {
       Bytes row = stirred.removeFirst();
@@ -200,9 +209,9 @@ final class LockManager {
         List.copyOf(rowLock.waitingReads).stream().filter(this::isCertain).forEach(grant);
       }
       if (rowLock != null && rowLock.isAwaitedForFunds()) {
-fund.accept(rowCache.inUse(row));
-}
-if (rowLock == null || rowLock.waiters.isEmpty()) {
+        fund.accept(rowCache.inUse(row));
+      }
+      if (rowLock == null || rowLock.waiters.isEmpty()) {
         continue;
       }
       CachedRow cached = rowCache.inUse(row);
@@ -286,13 +295,17 @@ if (rowLock == null || rowLock.waiters.isEmpty()) {
     return youngest;
   }
 
-  void stir(CachedRow row) { RowLock rowLock = row.lock;
-if (rowLock.funds != null && rowLock.funds.isEmpty()) {
-rowLock.funds = null;
-}
+  void stir(CachedRow row) {
+    RowLock rowLock = row.lock;
+    if (rowLock.funds != null && rowLock.funds.isEmpty()) {
+      rowLock.funds = null;
+    }
     if (rowLock.isIdle()) {
       row.lock = null;
-    } else if (!rowLock.waiters.isEmpty() || !rowLock.waitingReads.isEmpty() || rowLock.isAwaitedForFunds()) { stirred.add(row.key);
+    } else if (!rowLock.waiters.isEmpty()
+        || !rowLock.waitingReads.isEmpty()
+        || rowLock.isAwaitedForFunds()) {
+      stirred.add(row.key);
       vacancy |= rowLock.holders.isEmpty();
     }
   }

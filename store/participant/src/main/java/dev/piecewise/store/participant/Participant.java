@@ -406,7 +406,7 @@ public final class Participant implements Machine<Object> {
           case Shard.Read read -> read.client();
           case Shard.JointRead joint -> joint.read().client();
           case Shard.AwaitFunds funds -> funds.debit().client();
-case Shard.Expire expire -> expire.lookup().client();
+          case Shard.Expire expire -> expire.lookup().client();
           case Shard.Scan scan -> scan.client();
           case Shard.Count count -> count.client();
           case Shard.Probe probe -> probe.client();

@@ -1,8 +1,8 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -79,9 +79,9 @@ final class PendingRequest implements RowTask {
   boolean replySent = true;
 
   /** Null unless it is a read that {@linkplain Shard.AwaitFunds awaits funds} for this. */
-FundsQueue.Debit debit;
+  FundsQueue.Debit debit;
 
-/** Null unless this leader has cast a vote whose results it did not log. */
+  /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
   /** See {@link Shard.Prepare#id}. It is empty if an earlier leader voted. */
@@ -135,7 +135,8 @@ FundsQueue.Debit debit;
     PendingRequest read = of(funds.debit());
     List<LockRequest> needs = LockRequest.byKey(read.subtransaction.ops(), true).values();
     if (read.isLockFreeRead() && needs.size() == 1 && needs.getFirst().isDebit()) {
-      read.debit = new FundsQueue.Debit(funds.age(), needs.getFirst().delta(), needs.getFirst().least());
+      read.debit =
+          new FundsQueue.Debit(funds.age(), needs.getFirst().delta(), needs.getFirst().least());
     }
     return read;
   }
@@ -151,10 +152,10 @@ FundsQueue.Debit debit;
   }
 
   VersionedValue cellOf(Bytes key) {
-return rowOf(key).cell();
-}
+    return rowOf(key).cell();
+  }
 
-/** Only if it has a claim. */
+  /** Only if it has a claim. */
   CachedRow idRow() {
     return needs[0].cached;
   }

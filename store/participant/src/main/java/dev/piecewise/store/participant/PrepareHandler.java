@@ -21,7 +21,7 @@ final class PrepareHandler {
   private final SlotOwnership slotOwnership;
   private final Keyspace keyspace;
   private final LockManager lockManager;
-private final FundsManager fundsManager;
+  private final FundsManager fundsManager;
   private final DeferredVoteReplies deferredVoteReplies;
   private final PreparedTransactions preparedTransactions;
   private final VoteGarbageCollector voteGarbageCollector;
@@ -55,7 +55,7 @@ private final FundsManager fundsManager;
     this.slotOwnership = slotOwnership;
     this.keyspace = keyspace;
     this.lockManager = lockManager;
-fundsManager = new FundsManager(rowCache, lockManager, participantSettings.limits());
+    fundsManager = new FundsManager(rowCache, lockManager, participantSettings.limits());
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
     this.largeValueLoader = largeValueLoader;
@@ -186,15 +186,15 @@ fundsManager = new FundsManager(rowCache, lockManager, participantSettings.limit
           keyspace.judge().generation(),
           pendingRequest -> grant(stopWaiting(pendingRequest.attemptId), context),
           holder -> preparedTransactions.wound(holder, context),
-row -> {
-fundsManager.advance(row, read -> grant(stopWaiting(read.attemptId), context));
-deferredVoteReplies.stir();
-});
+          row -> {
+            fundsManager.advance(row, read -> grant(stopWaiting(read.attemptId), context));
+            deferredVoteReplies.stir();
+          });
     } while (deferredVoteReplies.advance(context));
   }
 
   void patrol(Context context) {
-fundsManager.patrol();
+    fundsManager.patrol();
     for (PendingRequest pendingRequest : List.copyOf(waiting.values())) {
       if (++pendingRequest.patrols >= patrolsBeforeRefusing) {
         refuse(stopWaiting(pendingRequest.attemptId), Vote.Refused.BUSY, context);
@@ -252,7 +252,13 @@ fundsManager.patrol();
   private void vote(PendingRequest pendingRequest, Context context) {
     if (pendingRequest.debit != null && fundsManager.goesAhead(pendingRequest)) {
       // A refusal says nothing about the data, so it need not wait for anything.
-      context.send(pendingRequest.client, new Shard.Voted(pendingRequest.attemptId, pendingRequest.slot, Vote.Refused.BUSY, writePipeline.committedPosition()));
+      context.send(
+          pendingRequest.client,
+          new Shard.Voted(
+              pendingRequest.attemptId,
+              pendingRequest.slot,
+              Vote.Refused.BUSY,
+              writePipeline.committedPosition()));
       shardAdmission.finish(pendingRequest);
       return;
     }
@@ -398,10 +404,10 @@ fundsManager.patrol();
   private PendingRequest stopWaiting(AttemptId attemptId) {
     PendingRequest pendingRequest = waiting.remove(attemptId);
     if (pendingRequest.debit != null) {
-fundsManager.dequeue(pendingRequest);
-} else {
-lockManager.dequeue(pendingRequest);
-}
+      fundsManager.dequeue(pendingRequest);
+    } else {
+      lockManager.dequeue(pendingRequest);
+    }
     if (pendingRequest.isLockFreeRead()) {
       deferredVoteReplies.stir();
     }

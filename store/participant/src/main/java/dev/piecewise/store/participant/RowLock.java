@@ -25,9 +25,9 @@ final class RowLock {
   List<PendingRequest> waitingReads = List.of();
 
   /** The {@link FundsManager}'s. Null unless a debit awaits funds here, or has money kept. */
-FundsQueue funds;
+  FundsQueue funds;
 
-/** What all the holders have in common, while there are any. */
+  /** What all the holders have in common, while there are any. */
   private LockRequest.Mode mode;
 
   private long generation;

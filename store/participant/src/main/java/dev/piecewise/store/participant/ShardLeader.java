@@ -276,7 +276,7 @@ final class ShardLeader {
       case Shard.Read read -> admit(PendingRequest.of(read), context);
       case Shard.JointRead joint -> admit(PendingRequest.of(joint.read()), context);
       case Shard.AwaitFunds funds -> admit(PendingRequest.of(funds), context);
-case Shard.Expire expire -> {
+      case Shard.Expire expire -> {
         if (keyspace.judge().hasExpired(expire.untilMillis())) {
           admit(PendingRequest.of(expire.lookup()), context);
         } else {

@@ -104,7 +104,7 @@ final class CoordinatorRules implements StepRules {
             case Shard.JointRead it ->
                 checkPart(step, it.read().attempt(), it.slots(), it.read().part(), true);
             case Shard.AwaitFunds it -> checkRead(step, it.debit());
-case Shard.Expire it -> checkRead(step, it.lookup());
+            case Shard.Expire it -> checkRead(step, it.lookup());
             case Shard.Decide it -> checkDecision(step, it);
             case Store.Reply it -> checkReply(step, open.remove(new Tag(to, it.tag())), it);
             default -> {}

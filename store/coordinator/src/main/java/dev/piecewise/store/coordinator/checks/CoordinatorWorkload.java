@@ -169,7 +169,8 @@ record CoordinatorWorkload(
   static CoordinatorWorkload shortOfFunds() {
     Command first = once("{c}1", RunOnce.NO_DEADLINE, transfer(A, B, 1));
     Command second = once("{c}2", RunOnce.NO_DEADLINE, transfer(A, B, 2));
-    return new CoordinatorWorkload(1, true, List.of(List.of(first, second, AUDIT), List.of(pay(B, A, 2), second)));
+    return new CoordinatorWorkload(
+        1, true, List.of(List.of(first, second, AUDIT), List.of(pay(B, A, 2), second)));
   }
 
   /** More of the same, and more at once than a coordinator takes. */

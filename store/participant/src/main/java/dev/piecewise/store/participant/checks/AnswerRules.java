@@ -50,7 +50,7 @@ final class AnswerRules {
       case Shard.Read read -> questions.putIfAbsent(read.attempt(), sent);
       case Shard.JointRead joint -> note(joint.read());
       case Shard.AwaitFunds funds -> note(funds.debit());
-case Shard.Expire expire -> questions.putIfAbsent(expire.lookup().attempt(), sent);
+      case Shard.Expire expire -> questions.putIfAbsent(expire.lookup().attempt(), sent);
       case Shard.Scan scan -> questions.putIfAbsent(scan.attempt(), sent);
       case Shard.Count count -> questions.putIfAbsent(count.attempt(), sent);
       case RecoveryPointCheck.Question it ->

@@ -52,7 +52,10 @@ final class ShardRandomChecks {
             .reachesMark("fetched a large value", "recovered an undecided attempt"),
         largeValuesAreServed(),
         declined(),
-        heldVotes(), awaitedFunds(), fundsAreAnswered(), untoldWhileAging(),
+        heldVotes(),
+        awaitedFunds(),
+        fundsAreAnswered(),
+        untoldWhileAging(),
         dean(),
         advised(),
         refinement(
@@ -205,7 +208,8 @@ final class ShardRandomChecks {
 
   private static Check awaitedFunds() {
     return ShardScenario.of(ParticipantPieces.PLAIN, 2, 1)
-        .refinementBesideReal("participant.refines-shard.funds", ShardWorkloads.AWAITED_FUNDS, MEASURED)
+        .refinementBesideReal(
+            "participant.refines-shard.funds", ShardWorkloads.AWAITED_FUNDS, MEASURED)
         .reachesMark("waited for funds", "refused a debit that lacks funds")
         .search(Search.deep(Bounds.standard().timers(3).mishaps(1).duplicates(1), 600, 300));
   }

@@ -150,10 +150,16 @@ final class ShardWorkloads {
 
   /** Two shards: credits crowd a key, while debits that need some or all of them wait for funds. */
   static final List<ShardWorkItem> AWAITED_FUNDS =
-      List.of(transfer(0, 0, THERE, HERE, 1), transfer(0, 1, HERE, THERE, 1), transfer(0, 6, THERE, HERE, 1),
-          new ShardWorkItem.AwaitFunds(2, Subtransaction.of(debit(HERE, 2))), transfer(0, 2, HERE, THERE, 2),
+      List.of(
+          transfer(0, 0, THERE, HERE, 1),
+          transfer(0, 1, HERE, THERE, 1),
+          transfer(0, 6, THERE, HERE, 1),
+          new ShardWorkItem.AwaitFunds(2, Subtransaction.of(debit(HERE, 2))),
+          transfer(0, 2, HERE, THERE, 2),
           new ShardWorkItem.AwaitFunds(3, Subtransaction.of(debit(HERE, 3))),
-          new ShardWorkItem.AwaitFunds(4, Subtransaction.of(debit(HERE, 9))), transfer(0, 5, HERE, THERE, 3), readVersion(HERE));
+          new ShardWorkItem.AwaitFunds(4, Subtransaction.of(debit(HERE, 9))),
+          transfer(0, 5, HERE, THERE, 3),
+          readVersion(HERE));
 
   /** One shard: an id is tried again, perhaps after it is forgotten. */
   static final List<ShardWorkItem> LATE_RETRY =

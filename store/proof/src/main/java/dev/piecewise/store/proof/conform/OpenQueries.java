@@ -72,16 +72,11 @@ final class OpenQueries {
     AttemptId latest = justTook.isEmpty() ? null : justTook.remove(replica);
     switch (recordedStep.message()) {
       case Shard.Read read -> took(read.attempt(), read.client(), replica);
-<<<<<<< HEAD
+      case Shard.AwaitFunds(var read, _) -> took(read.attempt(), read.client(), replica);
       case Shard.JointRead(var read, _) ->
           took(
               ShardModel.jointReadName(read.attempt(), read.part().slot()), read.client(), replica);
       case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
-=======
-      case Shard.JointRead(var read, _) -> took(read.attempt(), read.client(), replica);
-      case Shard.AwaitFunds(var read, _) -> took(read.attempt(), read.client(), replica);
-case Shard.Expire(var lookup) -> took(lookup.attempt(), lookup.client(), replica);
->>>>>>> floors
       case Shard.Scan scan -> took(scan.attempt(), scan.client(), replica);
       case Shard.Count count -> took(count.attempt(), count.client(), replica);
       case Shard.Voted voted -> close(nameOf(voted), replica, false, giveUp);

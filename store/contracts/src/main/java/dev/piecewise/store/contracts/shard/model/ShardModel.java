@@ -276,20 +276,11 @@ public final class ShardModel implements SharedModel<Object> {
           decide(modelVote, commit);
         }
       }
-<<<<<<< HEAD
+      case Shard.AwaitFunds funds -> take(funds.debit(), modelShard, node);
       case Shard.Read read -> read(read.attempt(), read, modelShard);
       case Shard.JointRead(var read, _) ->
           read(jointReadName(read.attempt(), read.part().slot()), read, modelShard);
       case Shard.Expire expire -> {
-=======
-      case Shard.Read read -> {
-        modelQueries.add(read, serves(modelShard, read.part().slots(), read.client()));
-        modelQueries.lookFor(read.attempt(), this::certainVote);
-      }
-      case Shard.JointRead joint -> take(joint.read(), modelShard, node);
-      case Shard.AwaitFunds funds -> take(funds.debit(), modelShard, node);
-case Shard.Expire expire -> {
->>>>>>> floors
         modelShard.deadlines.add(expire.untilMillis());
         take(expire.lookup(), modelShard, node);
       }
