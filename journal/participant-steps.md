@@ -1,0 +1,18 @@
+# Cheaper steps in the participant
+
+**Problem.** By `./piecewise steps --detail`, the participant took 106 of a commit's 404 µs, and allocated 25 of its 81 KB. A decision alone took 13 µs. The profile was flat, and mostly lookups:
+each use of a key hashed it with SHA-256 again and found its row and its lock in two maps, and each dependency walked two trees of 256 shards.
+
+Builds took turns in one process, on three cores of a busy machine. The gain is of the whole commit, as the median of the windows, with its quartiles.
+
+| Change | CPU | KB for a commit | Verdict |
+|---|---|---|---|
+| A request points at its `CachedRow`s, and a row at its lock. Positions live in one array (`PositionsByShard`), and small maps have no table (`SmallMap`) | −5.8% (−12.6, −1.7) | 82.2 to 74.1 | Kept. It changes no message |
+| No closure is made after each input, no queue for a row without waiters, and no boxed number for an attempt | −5.8% (−11.6, +12.4) | 55.1 to 53.5 | Kept, but for three records that stood in for lambdas. The time is within the noise |
+| That, and a decision waits a whole patrol for a vote to share its write | −1.8% (−8.3, +1.2) | 55.1 to 52.7 | Kept for what it allocates. The time is within the noise |
+| All that, and one read of the table for each round (0e252fad) | −4.1% (−13.2, +9.6) | 55.1 to 53.7 | Rejected. With 256 shards a leader gets about one request in a round, so it adds a step and saves few reads |
+
+The participant now allocates under 17 KB for a commit. The prototype's takes 14 µs, and ours still about 60. What is left is spread thin: no method has 4% of its samples.
+
+**Not done.** Fewer rows. A part writes its vote, its prepared row and its data, and the deletion of a prepared row already merges with the next one's put when they share a write.
+To go lower, the log would have to carry events in place of rows, and followers would have to read.
