@@ -9,7 +9,7 @@ Builds took turns in one process, on three cores of a busy machine. The gain is 
 |---|---|---|---|
 | A request points at its `CachedRow`s, and a row at its lock. Positions live in one array (`PositionsByShard`), and small maps have no table (`SmallMap`) | −5.8% (−12.6, −1.7) | 82.2 to 74.1 | Kept. It changes no message |
 | No closure is made after each input, no queue for a row without waiters, and no boxed number for an attempt | −5.8% (−11.6, +12.4) | 55.1 to 53.5 | Kept, but for three records that stood in for lambdas. The time is within the noise |
-| That, and a decision waits a whole patrol for a vote to share its write | −1.8% (−8.3, +1.2) | 55.1 to 52.7 | Kept for what it allocates. The time is within the noise |
+| That, and a decision waits a whole patrol for a vote to share its write (79408874) | −1.8% (−8.3, +1.2) | 55.1 to 52.7 | Taken out again. The time is within the noise, and `SharedMemoryTest` found a decision still unsent |
 | All that, and one read of the table for each round (0e252fad) | −4.1% (−13.2, +9.6) | 55.1 to 53.7 | Rejected. With 256 shards a leader gets about one request in a round, so it adds a step and saves few reads |
 
 The participant now allocates under 17 KB for a commit. The prototype's takes 14 µs, and ours still about 60. What is left is spread thin: no method has 4% of its samples.

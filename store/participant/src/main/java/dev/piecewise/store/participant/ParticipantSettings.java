@@ -64,6 +64,7 @@ public record ParticipantSettings(
    *     askings
    */
   public record Patience(
+<<<<<<< HEAD
       Duration patrol,
       int beforeResolving,
       int betweenResolves,
@@ -76,6 +77,9 @@ public record ParticipantSettings(
       return beforeResolving / 4;
     }
   }
+=======
+      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
+>>>>>>> parent of 79408874 (participant: a decision waits a whole patrol for a vote to share its write)
 
   /**
    * The pace of the copy that a split begins with.

@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,7 +56,7 @@ final class ShardLeader {
   private final LeaderRecovery recovery;
   private final ReconciliationHandler reconciliationHandler;
   private final ClockSkewHints clockSkewHints;
-  private final ParticipantSettings.Patience patience;
+  private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
   private final Optional<RetentionSweeper> aging;
@@ -200,7 +201,7 @@ final class ShardLeader {
             outcomeSearch,
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
-    patience = participantSettings.patience();
+    patrolPeriod = participantSettings.patience().patrol();
   }
 
   void begin(Context context) {
@@ -674,7 +675,9 @@ final class ShardLeader {
     preparedTransactions.patrol(context);
     prepareHandler.patrol(context);
     commitStallDetector.patrol();
-    writePipeline.patrol(patience.beforeLogging(), context);
+    if (writePipeline.hasUnsentChanges()) {
+      writePipeline.flush(context);
+    }
   }
 
   /**
@@ -720,7 +723,7 @@ final class ShardLeader {
             || largeValueLoader.hasQueue()
             || !preparedTransactions.undecided().isEmpty())) {
       patrolDue = true;
-      context.setTimer(LeaderTimer.PATROL, patience.patrol());
+      context.setTimer(LeaderTimer.PATROL, patrolPeriod);
     }
   }
 }

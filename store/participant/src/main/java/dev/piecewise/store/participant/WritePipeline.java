@@ -79,7 +79,6 @@ final class WritePipeline {
 
     final List<Outgoing<?>> messages = new ArrayList<>();
 
-    int patrols;
     boolean needsProof;
 
     long bytes;
@@ -248,15 +247,6 @@ final class WritePipeline {
 
   boolean hasUnsentChanges() {
     return hasUnsentChanges;
-  }
-
-  /** Sends changes that nobody waits for, once so many patrols have found them unsent. */
-  void patrol(int mostPatrols, Context context) {
-    if (hasUnsentChanges && open.patrols + 1 >= mostPatrols) {
-      flush(context);
-    } else if (hasUnsentChanges) {
-      open.patrols++;
-    }
   }
 
   int heldMessages() {
