@@ -64,22 +64,11 @@ public record ParticipantSettings(
    *     askings
    */
   public record Patience(
-<<<<<<< HEAD
       Duration patrol,
       int beforeResolving,
       int betweenResolves,
       int beforeRefusing,
-      int openQuestions) {
-    /**
-     * Until a decision is logged by itself. On a busy shard the next vote takes it along sooner.
-     */
-    int beforeLogging() {
-      return beforeResolving / 4;
-    }
-  }
-=======
-      Duration patrol, int beforeResolving, int betweenResolves, int beforeRefusing) {}
->>>>>>> parent of 79408874 (participant: a decision waits a whole patrol for a vote to share its write)
+      int openQuestions) {}
 
   /**
    * The pace of the copy that a split begins with.
