@@ -15,7 +15,8 @@ On real machines, a one-core leader with the hottest shard's share marked 280,00
 All of it is advice, but for the decline, which is an ordinary read. So the shard's model treats `AwaitFunds` as a `Read`, and `RowLock.admits` still guards every floor.
 `participant.refines-shard.funds`, `participant.progress.funds` and `coordinator.refines.funds` check it.
 
-**Its reach.** Only a `TXN` whose first operation is the debit waits this way, since a decline must name the first false operation. Any other is refused once, and then queues in the lock as before.
+**Its reach.** Only a `TXN` whose first operation is the debit waits this way, since a decline must name the first false operation. Any other queues in the lock as before. The shard tells them apart by the order of their slots.
+At first it refused those too, in vain, and `HotKeysTest` counted 3,390 retries against a limit of 1,000.
 So the lock's own rules for short keys remain.
 
 ## Measured

@@ -45,11 +45,16 @@ final class FundsManager {
     }
     RowLock lock = need.cached.lock;
     return lock != null
-        && prepare.spansShards()
+        && beginsItsTransaction(prepare)
         && need.isDebit()
         && (lock.funds != null || lock.holders.size() >= BUSY_HOLDERS)
         && !hasMoneyFor(need.least(), need.cached)
         && meet(prepare.rank.age());
+  }
+
+  /** No other debit could await funds. The id's part is named first, and then this one. */
+  private static boolean beginsItsTransaction(PendingRequest prepare) {
+    return prepare.spansShards() && prepare.slots.get(1) == prepare.slot;
   }
 
   /** Whether a read that awaits funds has to queue. If not, it is ready for {@link #goesAhead}. */

@@ -158,7 +158,8 @@ final class ShardWorkloads {
           transfer(0, 2, HERE, THERE, 2),
           new ShardWorkItem.AwaitFunds(3, Subtransaction.of(debit(HERE, 3))),
           new ShardWorkItem.AwaitFunds(4, Subtransaction.of(debit(HERE, 9))),
-          transfer(0, 5, HERE, THERE, 3),
+          transact(
+              0, 5, Subtransaction.of(new Op.Add(THERE, 3)), Subtransaction.of(debit(HERE, 3))),
           readVersion(HERE));
 
   /** One shard: an id is tried again, perhaps after it is forgotten. */
