@@ -2,6 +2,7 @@ package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -77,6 +78,9 @@ final class PendingRequest implements RowTask {
    */
   boolean replySent = true;
 
+  /** Null unless it is a read that {@linkplain Shard.AwaitFunds awaits funds} for this. */
+  FundsQueue.Debit debit;
+
   /** Null unless this leader has cast a vote whose results it did not log. */
   Vote unabridged;
 
@@ -126,6 +130,17 @@ final class PendingRequest implements RowTask {
     return new PendingRequest(read.attempt(), Rank.OLDEST, List.of(), read.part(), read.client());
   }
 
+  /** Anything but one debit that escrow can judge is simply read. */
+  static PendingRequest of(Shard.AwaitFunds funds) {
+    PendingRequest read = of(funds.debit());
+    List<LockRequest> needs = LockRequest.byKey(read.subtransaction.ops(), true).values();
+    if (read.isLockFreeRead() && needs.size() == 1 && needs.getFirst().isDebit()) {
+      read.debit =
+          new FundsQueue.Debit(funds.age(), needs.getFirst().delta(), needs.getFirst().least());
+    }
+    return read;
+  }
+
   static PendingRequest of(ShardRow.Prepared prepared) {
     var rank = new Rank(prepared.age(), prepared.attempt());
     return new PendingRequest(prepared.attempt(), rank, prepared.slots(), prepared.part(), null);
@@ -134,6 +149,10 @@ final class PendingRequest implements RowTask {
   CachedRow rowOf(Bytes key) {
     boolean onlyKey = subtransaction.ops().size() == 1;
     return (onlyKey ? needs[needs.length - 1] : needsByKey.get(key)).cached;
+  }
+
+  VersionedValue cellOf(Bytes key) {
+    return rowOf(key).cell();
   }
 
   /** Only if it has a claim. */

@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,7 +56,7 @@ final class ShardLeader {
   private final LeaderRecovery recovery;
   private final ReconciliationHandler reconciliationHandler;
   private final ClockSkewHints clockSkewHints;
-  private final ParticipantSettings.Patience patience;
+  private final Duration patrolPeriod;
 
   /** Empty if ids are kept for ever. */
   private final Optional<RetentionSweeper> aging;
@@ -200,7 +201,7 @@ final class ShardLeader {
             outcomeSearch,
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
-    patience = participantSettings.patience();
+    patrolPeriod = participantSettings.patience().patrol();
   }
 
   void begin(Context context) {
@@ -275,6 +276,7 @@ final class ShardLeader {
       case Shard.Prepare prepare -> admit(PendingRequest.of(prepare), context);
       case Shard.Read read -> admit(PendingRequest.of(read), context);
       case Shard.JointRead joint -> admit(PendingRequest.of(joint.read()), context);
+      case Shard.AwaitFunds funds -> admit(PendingRequest.of(funds), context);
       case Shard.Expire expire -> {
         if (keyspace.judge().hasExpired(expire.untilMillis())) {
           admit(PendingRequest.of(expire.lookup()), context);
@@ -673,7 +675,9 @@ final class ShardLeader {
     preparedTransactions.patrol(context);
     prepareHandler.patrol(context);
     commitStallDetector.patrol();
-    writePipeline.patrol(patience.beforeLogging(), context);
+    if (writePipeline.hasUnsentChanges()) {
+      writePipeline.flush(context);
+    }
   }
 
   /**
@@ -719,7 +723,7 @@ final class ShardLeader {
             || largeValueLoader.hasQueue()
             || !preparedTransactions.undecided().isEmpty())) {
       patrolDue = true;
-      context.setTimer(LeaderTimer.PATROL, patience.patrol());
+      context.setTimer(LeaderTimer.PATROL, patrolPeriod);
     }
   }
 }

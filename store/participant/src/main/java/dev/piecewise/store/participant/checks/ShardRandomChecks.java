@@ -53,6 +53,8 @@ final class ShardRandomChecks {
         largeValuesAreServed(),
         declined(),
         heldVotes(),
+        awaitedFunds(),
+        fundsAreAnswered(),
         untoldWhileAging(),
         dean(),
         advised(),
@@ -202,6 +204,26 @@ final class ShardRandomChecks {
             "participant.refines-shard.held-votes", ShardWorkloads.TWO_CREDITS_AND_READ, PATIENT)
         .reachesMark("held a vote back", "recovered an undecided attempt")
         .search(Search.deep(Bounds.standard().timers(2).mishaps(1).duplicates(1), 5_000, 120));
+  }
+
+  private static Check awaitedFunds() {
+    return ShardScenario.of(ParticipantPieces.PLAIN, 2, 1)
+        .refinementBesideReal(
+            "participant.refines-shard.funds", ShardWorkloads.AWAITED_FUNDS, MEASURED)
+        .reachesMark("waited for funds", "refused a debit that lacks funds")
+        .search(Search.deep(Bounds.standard().timers(3).mishaps(1).duplicates(1), 600, 300));
+  }
+
+  private static Check fundsAreAnswered() {
+    return ShardScenario.of(ParticipantPieces.ROOMY, 2, 1)
+        .allReal("participant.progress.funds", ShardWorkloads.AWAITED_FUNDS, THOROUGH)
+        .invariant("nobody is overdrawn", ShardStates::noneOverdrawn)
+        .patience(10_000)
+        .finishes("every request is answered", ShardRandomChecks::isAnswered)
+        .finishes("no key stays locked", ShardStates::noKeyIsLocked)
+        .reachesMark("waited for funds")
+        .drawingSettings()
+        .search(Search.deep(STORMY.timers(12).mishaps(2), 400, 300));
   }
 
   private static Check untoldWhileAging() {

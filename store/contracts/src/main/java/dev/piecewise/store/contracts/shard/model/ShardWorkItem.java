@@ -12,6 +12,7 @@ import java.util.List;
 public sealed interface ShardWorkItem
     permits ShardWorkItem.Transact,
         ShardWorkItem.Read,
+        ShardWorkItem.AwaitFunds,
         ShardWorkItem.Expire,
         ShardWorkItem.Scan,
         ShardWorkItem.Count,
@@ -45,6 +46,15 @@ public sealed interface ShardWorkItem
     @Override
     public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
       return List.of(new Routed(part.slot(), new Shard.Read(attemptId, part, client)));
+    }
+  }
+
+  record AwaitFunds(long age, Subtransaction debit) implements ShardWorkItem {
+    @Override
+    public List<Routed> requests(AttemptId attemptId, Ref<Shard.Reply> client) {
+      var read = new Shard.Read(attemptId, debit, client);
+      return List.of(
+          new Routed(debit.slot(), new Shard.AwaitFunds(read, new TransactionAge(age, 0))));
     }
   }
 
