@@ -13,6 +13,9 @@ sealed interface RoundRequest {
   /** The next pass of a read, which knows how to cut it. */
   record Pass(SnapshotRead read) implements RoundRequest {}
 
+  /** Waits until a debit is likely to be paid, or is declined. */
+  record Funds(Op debit) implements RoundRequest {}
+
   /** What the vote on a claim would be. */
   record LookUp(IdClaim claim) implements RoundRequest {}
 

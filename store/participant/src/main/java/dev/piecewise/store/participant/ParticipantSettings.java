@@ -68,14 +68,7 @@ public record ParticipantSettings(
       int beforeResolving,
       int betweenResolves,
       int beforeRefusing,
-      int openQuestions) {
-    /**
-     * Until a decision is logged by itself. On a busy shard the next vote takes it along sooner.
-     */
-    int beforeLogging() {
-      return beforeResolving / 4;
-    }
-  }
+      int openQuestions) {}
 
   /**
    * The pace of the copy that a split begins with.
