@@ -1,5 +1,7 @@
 package dev.piecewise.runtime;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import static dev.piecewise.runtime.Puppet.ALIAS;
 import static dev.piecewise.runtime.Puppet.ON_LOOP;
 import static dev.piecewise.runtime.Stage.tell;
@@ -126,6 +128,23 @@ class RemoteLinkTest {
           here.send(THERE, "anyone?");
           return !stage.heard.isEmpty();
         });
+  }
+
+  @Test
+  void aPeerWithMoreLoopsKeepsAConnectionForEach() throws InterruptedException {
+    List<Ref<Object>> senders = IntStream.range(0, 4).mapToObj(i -> ON_LOOP.at(1, "" + i)).toList();
+    Node here = stage.start(stage.settings(0).patience(PATIENT).eventLoops(1), HERE);
+    Node there = stage.open(stage.settings(1).patience(PATIENT).eventLoops(senders.size()));
+    there.start(senders);
+    here.send(senders.getFirst(), "dialled");
+    stage.expect("dialled");
+    tell(there, senders.getFirst(), context -> context.onSuspicion(0, "suspected"));
+    for (int round = 0; round < 500; round++) {
+      for (Ref<Object> sender : senders) {
+        tell(there, sender, context -> context.send(HERE, sender));
+        stage.expect(sender);
+      }
+    }
   }
 
   @Test

@@ -228,9 +228,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         network.limiter().recognized(channel);
       }
       link = peer.linkOf(thread);
-      if (!dialled) {
-        link.accepted(channel, theirs.thread());
-      }
+      link.keepOpen(channel, dialled ? PeerLink.THIS_THREAD : theirs.thread());
       link.connected(channel);
     }
   }

@@ -33,6 +33,9 @@ final class PeerLink {
   /** A link this quiet takes no more frames, so none is lost when a sweep closes it. */
   private static final int IDLE_TICKS = 400;
 
+  /** Stands among the numbers of the peer's threads. */
+  static final int THIS_THREAD = -1;
+
   private final Peer peer;
   private final LinkThread thread;
   private final int suspicionTicks;
@@ -41,11 +44,11 @@ final class PeerLink {
   /** Has finished its handshake. */
   private volatile Channel current;
 
-  /** Came before {@link #current}, and the peer may still be using it. Any older one is closed. */
+  /** Came before {@link #current}, and the peer may still be using it. */
   private Channel previous;
 
-  /** The newest that each of the peer's threads has dialled. It may have more than this node. */
-  private final Map<Integer, Channel> accepted = new HashMap<>();
+  /** The newest that this thread, and each of the peer's, has dialled. The peer may have more threads. */
+  private final Map<Integer, Channel> newestByDialler = new HashMap<>();
 
   /** Has not finished its handshake. */
   private Channel dialling;
@@ -118,9 +121,9 @@ final class PeerLink {
   }
 
   /** The peer goes on using this connection, whichever this node sends on. */
-  void accepted(Channel channel, int peersThread) {
-    accepted.put(peersThread, channel);
-    channel.closeFuture().addListener(_ -> accepted.remove(peersThread, channel));
+  void keepOpen(Channel channel, int dialler) {
+    newestByDialler.put(dialler, channel);
+    channel.closeFuture().addListener(_ -> newestByDialler.remove(dialler, channel));
   }
 
   void connected(Channel channel) {
@@ -138,7 +141,7 @@ final class PeerLink {
     if (current == null) {
       return;
     }
-    if (previous != null && !accepted.containsValue(previous)) {
+    if (previous != null && !newestByDialler.containsValue(previous)) {
       previous.close();
     }
     previous = current;
