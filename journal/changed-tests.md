@@ -856,6 +856,7 @@ and that is the promise which the patch's header names.
 | `LargeClusterTest` | Gives its verdict on B230 at the end | So that the later scenes and the audit run. It still fails |
 | `RestoreTest.noWatchOutlivesThatLossInAShardThatIsSplitOffSince`, now `.aSplitWaitsForThatRecoveryAndNoWatchOutlivesTheLossInItsChild` | The split must wait until `recover`, which so names the parent. The watch is tried after the split, as before | A shard in that state may no longer split |
 | `StalledRepairsTest` | Counts the unavailable shards in the status that it has awaited, and not in a second one | The second once had 15 for 14, probably in a hand-over of the lead |
+| `ZonesTest.aClusterIsFoundedOverItsZonesAndOutlivesTheLossOfOne` | 16 shards, where it had 8 | Eight happen to be spread even by the founding that ignores zones |
 | `TestCluster.pause` | Returns once every thread has stopped | A signal takes effect later |
 # For former witnesses
 

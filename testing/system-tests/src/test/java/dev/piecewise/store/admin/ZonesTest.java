@@ -15,7 +15,7 @@ class ZonesTest {
   /** U1. */
   @Test
   void aClusterIsFoundedOverItsZonesAndOutlivesTheLossOfOne() throws Exception {
-    try (var cluster = TestCluster.start(dir, 6, 8, "--zones=3")) {
+    try (var cluster = TestCluster.start(dir, 6, 16, "--zones=3")) {
       assertThat(cluster.status()).matches(Scenes::isSpreadOverThreeZones);
       assertThat(cluster.marks("move between zones begun", 0, 1, 2)).isZero();
       assertThat(cluster.run("status").out())
