@@ -1,7 +1,5 @@
 package dev.piecewise.runtime;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import static dev.piecewise.runtime.Puppet.ALIAS;
 import static dev.piecewise.runtime.Puppet.ON_LOOP;
 import static dev.piecewise.runtime.Stage.tell;
@@ -15,12 +13,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -47,7 +47,10 @@ final class PeerLink {
   /** Came before {@link #current}, and the peer may still be using it. */
   private Channel previous;
 
-  /** The newest that this thread, and each of the peer's, has dialled. The peer may have more threads. */
+  /**
+   * The newest that this thread, and each of the peer's, has dialled. The peer may have more
+   * threads.
+   */
   private final Map<Integer, Channel> newestByDialler = new HashMap<>();
 
   /** Has not finished its handshake. */
