@@ -86,3 +86,9 @@ So the target, 40 of the 58 past bugs, was not measured. A promise that must hol
 The cut link was first checked on the table's model, and failed on correct code: that model need not tell a follower who leads, so the follower cannot pass an answer on. The check moved to the real stack.
 
 Four minutes of CPU on `store.tidy-resharding` alone found a directory that elects nobody, after one node restarted and another lost its disk. The suite makes a fiftieth of those runs.
+
+## A real bug that a rule found
+
+`participant.recovery.during-a-split` broke "a vote is told only once it is committed" after 2,829 runs. A child's leader read its table while that held a first copy, with a seal.
+The parent then lost writes and began a second copy, which had no seal. The leader read its table again, found no such row, and kept the old seal in memory. So it refused an attempt by a seal that a later leader would not have had.
+It now forgets the watermarks, the generation and the count of keys before it reads them again.

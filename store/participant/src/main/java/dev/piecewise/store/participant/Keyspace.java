@@ -39,6 +39,12 @@ final class Keyspace {
     voteEvaluator = VoteEvaluator.first(generationsKept);
   }
 
+  /** See {@link VoteGarbageCollector#forgetRecovered}. */
+  void forgetRecovered() {
+    voteEvaluator = VoteEvaluator.first(voteEvaluator.generationsKept());
+    count = ShardRow.KeyCount.ZERO;
+  }
+
   void recover(ShardRow.Generation generation) {
     voteEvaluator =
         new VoteEvaluator(

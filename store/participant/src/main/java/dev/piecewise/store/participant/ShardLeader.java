@@ -617,6 +617,8 @@ final class ShardLeader {
   private void recoverSummary(List<Disk.Row> rows, Context context) {
     aging.ifPresent(RetentionSweeper::dropProgress);
     writePipeline.changeLog().forgetRecovered();
+    voteGarbageCollector.forgetRecovered();
+    keyspace.forgetRecovered();
     for (Disk.Row row : rows) {
       switch (row.value()) {
         case ShardRow.Watermarks watermarks -> {

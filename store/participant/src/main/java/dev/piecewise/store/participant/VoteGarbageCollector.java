@@ -62,6 +62,15 @@ final class VoteGarbageCollector {
     timer = new SteppedTimer(LeaderTimer.FORGET_VOTES, period, period.dividedBy(4), upkeep);
   }
 
+  /** A child reads its table again once it has its slots, and a new copy may lack these rows. */
+  void forgetRecovered() {
+    marks = new ShardRow.Watermarks(0, 0, 0);
+    nextSeal = 0;
+    lastSeal = 0;
+    stalledPeriods = 0;
+    answersLost = false;
+  }
+
   void recover(ShardRow.Watermarks stored) {
     marks = stored;
   }
