@@ -839,7 +839,7 @@ and that is the promise which the patch's header names.
 
 # Tests changed for local restarts
 
-[The design](local-restarts.md). These rows await an independent review.
+[The design](local-restarts.md).
 
 | Test | Change | Why |
 |---|---|---|
@@ -930,3 +930,31 @@ and that is the promise which the patch's header names.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | Every deep check of fewer than 75 runs, after `whole.resharding-progress` missed `replica erased` | A search that has missed a goal goes on for at least 600 runs, and not just for eight times its declared ones | Goals, bounds and seeds are as they were, and the old runs come first. The goal had not become rarer: 5,000-step runs with faults erased 59 replicas in 1,069 runs before the changes that preceded the failure, and 108 in 1,134 after. So its 108 runs had passed by luck. A goal that becomes a few times rarer is now noticed later |
+
+# An independent review of the changes from f56b0492 to d15954ee
+
+The reviewer wrote none of them, and read the differences of all existing tests, planted bugs and scripts of known issues. It covers the sections from "Tests changed for local restarts" on. Only the four scripts below were run.
+**Whatever is not named here is as strict as before, or stricter.**
+
+| Weaker | Verdict |
+|---|---|
+| `RestoreTest.soDoDisksThatGoBackWhileTheOtherShardKeepsRunning[true]` | It no longer demands a refusal while the other shard is paused. Accepted, since B204 demands the opposite |
+| `RestoreTest.aSplitWaitsForThatRecovery…` | Stricter on the split. It no longer pins that `recover` names a later child |
+| Four cases of `OverloadTest` | They had stopped testing that others are unharmed by a greedy client that never resends. **Restored.** That client's own waits are no longer bounded, by design |
+| `DuplicateIdTest` and `DurabilityTest`, with `--demote-after=0` | No process test had a lost disk beside a demoted member. **Added** to `LocalRestartTest`. None has a replaced process beside one |
+| `restarted-log-trusts-its-dependencies`, `read-outlasts-a-recovery` | Each now takes out two guards. The review has not seen that the second change passes by itself, without which they may not test the first |
+| `HotLeadersTest`, which is new | Its workload and its bound were both changed after failures. The arithmetic for the bound is right. No process test has unequally hot shards |
+| `StalledRepairsTest` | It looks at one status, where it looked at two. The repair is demanded as before. That the extra unavailable shard was a hand-over is a guess |
+| At least 600 more runs for a missed goal | A raised limit, from 108 runs to 612 for the check that failed. No violation is missed, but a goal that turns five times rarer is |
+| The gate's partial samples | Runs that exited with 3 now exit with 0, so its passes cannot be compared with earlier ones. The output names them. It passed even if only partial checks had reached the edit, or a check had finished no run. **Both are closed** |
+
+| Not listed by its author | Verdict |
+|---|---|
+| B208's script was deleted | **It still fails**, and serves an old value. Its scene lies within the first limit of the promises. The README had dropped B208, and now has its rest |
+| The scripts of B206 and B207 were deleted, and B197's now has two dead nodes | The three former scripts pass unchanged, and each has an ordinary test |
+| `RestartCheckTest.anEmptyDiskTakesTheWitnesssTopology…`, which was new, went with its fix | That stall is B231, which has no test that is expected to fail |
+| `BackupAuditTest`, which is new, runs only under `--long` | Its assertions are the same |
+| `GenerationTest.aMajorityThatWasGivenUp…` is skipped without nftables | CI installs that |
+| `CoordinatorTest` reads `IDLE_FOR_A_SHARD` for `firstForAShard` | Both are 4 |
+| The coordinator's crowded checks begin with windows of one | No check has the goal that a window narrows and widens. `OverloadTest` and `BacklogTest` depend on it |
+| Three planted bugs and harmless edits of the participant follow the code | Each makes the same change |

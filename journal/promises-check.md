@@ -603,3 +603,55 @@ The added requests date half of their ids, resend undated ones after the retenti
 
 **Left out.** No bug was planted in a node, and the judge's own self-test was not run after these changes. The faults that earlier sections added were not run, nor an interrupted `recover`, a copied cluster or `--witness none`.
 No added fault met overload or wrong clocks. The benchmark's waits were not compared with those of d98a959a. Nothing after 68c84c75 was checked.
+
+## The frozen list, after backups, zones, demotion and reads without locks
+
+An independent review ran three builds, with up to eleven clusters on twelve cores. **Within the stated limits, no run lost a write or gave a wrong answer. The 2 s of P82 were missed in eight runs, and the cause is not known.**
+
+- **A** is 868163aa merged with 37748b8a, ca657aa6 and 9003a08e, with the seed 120065. It has the wait for funds. A conflict that 37748b8a had left in `ParticipantSettings` was resolved to its first side.
+- **B** is 43c100c7, which lacks that wait. Its `main` had the seed 77412, and the rest 120065.
+- **C** is ce6c7dfd merged with 65e13e38, with the seed 90311.
+
+| Run | Build | Requests | Result |
+|---|---|---|---|
+| `main` | A | 766,589 | The data held, with 126,729 acknowledged writes traced. **P82, 22 times** |
+| `main`, with only the rarer faults | B | 577,568 | Held |
+| `main` | C | 570,807 | The data held. **P82, 10 times** |
+| `clocks` | A | 247,060 | The data held. **P82, once** |
+| `verbs` | A | | Held |
+| Eleven faults of disks | A | 505,613 | Held |
+| The twelfth, `old-disk-in-place` | A | 50,104 | The data held. **P82, once** |
+| The same, alone on the cores, to see whether crowding matters | A | 40,577 | Held |
+| Ten power cuts of all nodes and the witness | A | 9,632 transfers | Held |
+| Two disks go back; all do; given-up nodes wake | A | 45,498; 42,575; 32,900 | Held |
+| Five pauses with input waiting | C | 67,067 | Held |
+| The witness is away | C | 58,776 | The data held. **P82, 5 times** |
+| New: backups in a row, through kills, cuts, splits and moves | A | 144,593 | Ten were right, and one of them was restored. **P88 was reported**, by a mistake of the check |
+| The same after the correction | B | 187,799 | Held, with twelve backups |
+| New: a zone is cut off, one is paused, and one dies and returns erased | A | 117,612 | Held |
+| New: two nodes restart while the third has long been away | A | 91,020 | They served each time, and the data held. **P82, once** |
+| New: an old disk beside a demoted member | A | 98,711 | The data held. **P82, once** |
+| New: an empty disk beside one | A | 88,294 | Held |
+| New: each shard restarts while the other is out | A | 105,707 | Each served about 8 s after its nodes listened, and the data held. **P82, once** |
+| New: seven `SIGTERM`s | A | 112,864 | Held. Each exit took under a second, and no uncontended `TXN` was refused or left in doubt |
+| New: tokens that move among keys, read by `MGET` and `EXISTS` through faults | A | 74,707, and 4,196 such reads | Held |
+| New: loaders of 30,000 ids that never resend, and that send each twice | A, and B with a stricter sum | | Held. None of the first was refused, the second were shed, and a modest client was always served |
+| New: d98a959a is killed under load, and upgraded | A | 60,084 | Held |
+| New: a shard and the witness go back while another shard is paused; then a split, or a restart | A | | No read joined the two |
+| The former scripts of B197, B206 and B207 | A | | Passed |
+| The former script of B208 | A | | **It still serves an old value**, within the first limit. The README lists that |
+
+**The 2 s.** The 42 late replies took 2.5 to 3.4 s. Each came from a node that had been started some seconds before, on crowded cores. An earlier check saw that too.
+But crowding may not be all. In five runs the only late reply was a refused `MGET` or `EXISTS`, and in at least three of them it came a second after those on connections that had opened with it.
+Reading found no cause, and twelve starts that were aimed at it had no wait over 1.7 s. So P82 cannot be called kept just after a start.
+
+**Found by reading.** A child that was split off while a comparison of logs was deferred did not inherit the unchecked slots, and so could have served half a transaction. Such a split now waits. The fault itself was never run.
+
+**The mistake of the check.** A fault killed the only node that `backup --connect` named, 0.3 s after the command began and before its first contact. Just that failure is now excused. A second reader confirmed that this cannot excuse a backup that has begun.
+
+**What the check gained.** P88 to P94 are backups, zones, local restarts, `SIGTERM`, reads without locks, overload and old folders.
+Each backup is exported and held against the history: whole transactions, all that was acknowledged before it, no writer's read that contradicts it, and balances that are the sums of its receipts. As a control, it must fail against a later time.
+A request that a stopping node leaves unanswered is judged as refused. A refused `PING` now counts as listening, which is all that the check asks it for.
+
+**Left out.** No bug was planted, the judge's self-test was not run, and only the backups had a control. The two runs of `main` with all faults lasted 4.5 and 3 minutes. The faults of disks were not repeated on C, and nothing after C was checked.
+Slow nodes, hot shards, a killed backup, a backup through a restart of most replicas, `node --found --restore` and tables larger than memory were not tried. Nor were P51, P56, P57 and P65 to P77.
