@@ -942,7 +942,7 @@ The reviewer wrote none of them, and read the differences of all existing tests,
 | `RestoreTest.aSplitWaitsForThatRecovery…` | Stricter on the split. It no longer pins that `recover` names a later child |
 | Four cases of `OverloadTest` | They had stopped testing that others are unharmed by a greedy client that never resends. **Restored.** That client's own waits are no longer bounded, by design |
 | `DuplicateIdTest` and `DurabilityTest`, with `--demote-after=0` | No process test had a lost disk beside a demoted member. **Added** to `LocalRestartTest`. None has a replaced process beside one |
-| `restarted-log-trusts-its-dependencies`, `read-outlasts-a-recovery` | Each now takes out two guards. The review has not seen that the second change passes by itself, without which they may not test the first |
+| `restarted-log-trusts-its-dependencies`, `read-outlasts-a-recovery` | Each now takes out two guards. Accepted: its author reports that the second change alone passed 12,472 runs, so they still test the first |
 | `HotLeadersTest`, which is new | Its workload and its bound were both changed after failures. The arithmetic for the bound is right. No process test has unequally hot shards |
 | `StalledRepairsTest` | It looks at one status, where it looked at two. The repair is demanded as before. That the extra unavailable shard was a hand-over is a guess |
 | At least 600 more runs for a missed goal | A raised limit, from 108 runs to 612 for the check that failed. No violation is missed, but a goal that turns five times rarer is |
