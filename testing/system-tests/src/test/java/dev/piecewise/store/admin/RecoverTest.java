@@ -145,6 +145,7 @@ class RecoverTest {
           insist(client, "SET", "key" + key, "earlier");
         }
       }
+      awaitSavedTables(cluster, List.of(0, 1));
       cluster.killAll();
       Folders.erase(cluster.data(0).resolve("log"));
       Folders.erase(cluster.data(1).resolve("log"));
@@ -609,6 +610,23 @@ class RecoverTest {
       }
     }
     return tries;
+  }
+
+  /**
+   * Flushes are one to six seconds apart, and one has ended when the next begins. The directory's
+   * marks keep them coming on its nodes, if those save after every command.
+   */
+  private static void awaitSavedTables(TestCluster cluster, List<Integer> nodes) {
+    for (long gapMillis : List.of(0L, 1_000L)) {
+      long since = System.currentTimeMillis() + gapMillis;
+      cluster.await(
+          "the tables are flushed",
+          _ -> nodes.stream().allMatch(node -> hasFlushedSince(cluster.data(node), since)));
+    }
+  }
+
+  private static boolean hasFlushedSince(Path data, long millis) {
+    return data.resolve("table").toFile().listFiles(file -> file.getName().endsWith(".sst") && file.lastModified() > millis).length > 0;
   }
 
   private static RecoveryState.ReplicaLog shardLog(TestCluster cluster, int node) throws Exception {
