@@ -626,7 +626,11 @@ class RecoverTest {
   }
 
   private static boolean hasFlushedSince(Path data, long millis) {
-    return data.resolve("table").toFile().listFiles(file -> file.getName().endsWith(".sst") && file.lastModified() > millis).length > 0;
+    return data.resolve("table")
+            .toFile()
+            .listFiles(file -> file.getName().endsWith(".sst") && file.lastModified() > millis)
+            .length
+        > 0;
   }
 
   private static RecoveryState.ReplicaLog shardLog(TestCluster cluster, int node) throws Exception {
