@@ -91,4 +91,4 @@ Four minutes of CPU on `store.tidy-resharding` alone found a directory that elec
 
 `participant.recovery.during-a-split` broke "a vote is told only once it is committed" after 2,829 runs. A child's leader read its table while that held a first copy, with a seal.
 The parent then lost writes and began a second copy, which had no seal. The leader read its table again, found no such row, and kept the old seal in memory. So it refused an attempt by a seal that a later leader would not have had.
-It now forgets the watermarks, the generation and the count of keys before it reads them again.
+It now forgets the watermarks, the generation and the count of keys before it reads them again. It still keeps the progress of partial collection and the last loss, which no check has objected to.

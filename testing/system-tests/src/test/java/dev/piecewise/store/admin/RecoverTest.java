@@ -290,6 +290,7 @@ class RecoverTest {
       cluster.awaitHealthy();
       cluster.kill(2);
       write(cluster, 0);
+      awaitSavedTables(cluster, List.of(0, 1));
       cluster.killAll();
       Folders.erase(cluster.data(0).resolve("log"));
       Folders.erase(cluster.data(1).resolve("log"));
