@@ -70,9 +70,14 @@ final class ElectionRules {
           when candidacy != null
               && vote.term() == candidacy.term()
               && vote.candidateIncarnation() == candidacy.incarnation() ->
-          voters.put(vote.from().node(), vote.from());
+          voters.merge(vote.from().node(), vote.from(), ElectionRules::weightier);
       case null, default -> {}
     }
+  }
+
+  /** A vote stands, though its node may restart and repeat it as a suspect. */
+  private static ReplicaIncarnation weightier(ReplicaIncarnation one, ReplicaIncarnation other) {
+    return one.epoch() >= other.epoch() ? one : other;
   }
 
   /** A learner cannot stand, so it holds a candidate only to what it knows to be committed. */
