@@ -868,7 +868,7 @@ and that is the promise which the patch's header names.
 | Change | Why it is as strict |
 |---|---|
 | `RecoverTest.tablesThatOutliveTheirLogs…` waits for a flush before it kills the nodes | It failed at 3cd80d13: `recover` chose node 2. The logs show that the 100 writes took about a second, and flushes are 1–6 s apart, so probably no table had outlived its log. No assertion changed, and an independent review found it as strict. `anOldCopyOfALostLog…` has the same premise, and gets the same wait |
-| `ElectionRules` keeps a trusted vote when its node repeats it as a suspect | `replication.progress.moving` failed at 3cd80d13: a node voted, lost its disk, and voted for the same candidate again. The rule let the second vote replace the first. With the second one lost on its way, it accepts the same election |
+| `ElectionRules` keeps a trusted vote when its node repeats it as a suspect | `replication.progress.moving` failed at 3cd80d13: a node voted, lost its disk, and voted for the same candidate again. The rule let the second vote replace the first. With the second one lost on its way, it accepts the same election. An independent review reached the same cure |
 | `GenerationTest.aMajorityThatWasGivenUp…` cuts the survivor off before `recover` | The test means that only the witness can tell the paused nodes. But the survivor's new generation was waiting in their sockets. If they read that first, they rightly exited, and the test failed because node 0 no longer ran (2 runs of 2 on one core). Now the witness must tell them every time. No assertion changed |
 # For B207
 
