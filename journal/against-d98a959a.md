@@ -25,3 +25,19 @@ The busiest loop was 56 to 83% full. In the first run of the new code, shards mo
 
 **The cause of the stalls is not known.** They were worst in the second step of two runs, and large there in all three, which suggests work that comes after a fixed time or number of commands.
 [Pauses of the collector](jvm-options.md) were too short in other runs.
+
+## Three more runs
+
+Each ran once at 3cd80d13, at 15,500 a second for 105 s, with the balancer off.
+
+| Variant | p50 / p99 / p99.9, ms | Seconds whose p99 was over 250 ms |
+|---|---|---|
+| Default | 8.9 / 456 / 824 | 4 to 6, 9, 16, 17, 104 |
+| `--save-every 2000` | 9.7 / 517 / 1,341 | 34 to 36, 74 to 76 |
+| `--zipf 0` | 8.7 / 43 / 354 | 7 |
+
+- A calm second has a p99 of 15 to 25 ms. A few episodes of one to three seconds decide the run's.
+- They come without the balancer, and no safepoint took over 18 ms.
+- Uniform keys had one short episode. So hot accounts probably prolong a stall that something else begins.
+- The first run had hardly any deoptimization during its episodes. The second had a burst about when each of its two came, in the code for shedding and for questions about votes, which runs only once a stall has begun.
+- The times are irregular, which speaks against the guess above. Slow syncs and slow turns have not been lined up with them; that is the next thing to do.
