@@ -10,7 +10,7 @@ on a busy machine, and say so. [first-version.md](first-version.md) has the ones
 | Recovery | [Generations](generations.md) · [An attack on the witness and the generations](attack-on-the-witness.md) · [Backups](backup.md) |
 | Keeping models honest, and waits short | [Whose fault is it?](drift.md) · [Remembered verdicts](remembered-verdicts.md) · [Stored traces](stored-traces.md) |
 | The store's shape | [A strict stack](layers.md) · [The plan and its controls](proof-plan.md) · [The plan runs a node's protocol](plan-runs-the-nodes-protocol.md) · [Names and modules](names-and-modules.md) |
-| Replication | [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
+| Replication | [A term used twice](bug-232-term-used-twice.md) · [Its parts](replication-design.md) · [Suspects](suspects.md) · [Two processes with one id](duplicate-ids.md) · [The third replica](understudy.md) · [What a fault costs](failover.md) · [Its checks](replication-checks.md) |
 | The table | [Its model](table-model.md) · [Copying in place](table-copies.md) |
 | Commit | [A shard's contract](shard-contract.md) · [Forgetting](forgetting.md) · [Deadlines and wrong clocks](deadlines.md) · [Stale stamps](stale-stamps.md) · [Hot keys](hot-keys.md) · [Held answers](held-answers.md) · [The coordinator](coordinator.md) · [Backlogs](backlogs.md) · [Overload](overload.md) · [Draining a backlog](draining.md) · [Admission control](admission.md), which supersedes those two · [Who gathers the votes](gathering.md) · [Large values](large-values.md) · [Dated ids](dated-ids.md) · [Windows and shedding](windows.md), which supersedes those three · [Reads without locks](snapshot-reads.md) |
 | Placement | [The directory and its hosts](placement.md) · [Zones](zones.md) · [Slow nodes and hot shards](slow-nodes-and-hot-shards.md) · [Local restarts](local-restarts.md) · [Handing slots over](hand-over.md) · [Former replicas](former-replicas.md) · [Disk marks](disk-marks.md) · [Forced recovery](forced-recovery.md), which supersedes [vouching for a disk](vouching.md) · [Reconciling the shards](reconciliation.md) · [Removing a node](removing-nodes.md) · [Repairs that cannot end](stalled-repairs.md) · [Its bugs](bugs-placement.md) · [Uncertain outcomes](uncertain-outcomes.md) |
