@@ -451,7 +451,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     send(out);
   }
 
-  private void answer(RespReply respReply, ByteBuf out) {
+  private void answer(RespReply given, ByteBuf out) {
+    RespReply respReply =
+        shared.mayServe().getAsBoolean()
+            ? given
+            : UnconfirmedReplies.inPlaceOf(given, requestBacklog.oldest());
     ClientAccess access = clientSession.access();
     RespReply shown =
         access.editsAReply() ? access.shown(requestBacklog.oldest(), respReply) : respReply;

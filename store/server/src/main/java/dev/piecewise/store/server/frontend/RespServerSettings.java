@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * How a node treats its clients.
  *
  * @param admin answers the arguments of a PIECEWISE command, without blocking
- * @param mayServe while this is false, which is never for long, all input waits
+ * @param mayServe while this is false, which is never for long, all input waits, and no answer of
+ *     the store is passed on
  * @param clientMemoryBytes for the requests and replies of all clients together
  */
 public record RespServerSettings(
