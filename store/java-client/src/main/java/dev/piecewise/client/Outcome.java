@@ -20,7 +20,8 @@ public sealed interface Outcome {
   /**
    * Nothing was written, and nothing will be under this id.
    *
-   * @param index that of the first operation that was false, from 0
+   * @param index that of the first operation that was false, from 0. It is -1, with an empty {@code
+   *     op}, if it would tell of a key that the user may not read
    */
   record Declined(int index, List<String> op) implements Outcome {}
 

@@ -218,7 +218,7 @@ public final class PiecewiseClient implements AutoCloseable {
       return new Outcome.Committed(valuesOf(reply.subList(1, reply.size())));
     }
     int index = Integer.parseInt(reply.getFirst().substring("DECLINED ".length()));
-    return new Outcome.Declined(index, transaction.ops().get(index));
+    return new Outcome.Declined(index, index < 0 ? List.of() : transaction.ops().get(index));
   }
 
   private static List<Optional<String>> valuesOf(List<String> strings) {

@@ -36,7 +36,8 @@ public record UserList(long epoch, List<User> users) {
     var all = new ArrayList<>(without(List.of(name), nextEpoch).users);
     User before = find(name).orElse(User.named(name, nextEpoch));
     User after = before.with(rules);
-    all.add(after.enabled() && !before.enabled() ? after.inEpoch(nextEpoch) : after);
+    boolean hasBeenOff = !before.enabled() || rules.contains("off");
+    all.add(after.enabled() && hasBeenOff ? after.inEpoch(nextEpoch) : after);
     all.sort(Comparator.comparing(User::name));
     return new UserList(nextEpoch, all);
   }

@@ -14,6 +14,7 @@ import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -84,8 +85,23 @@ public final class AccessControl {
     return isOperatorToken.test(password);
   }
 
-  /** Takes only what {@link ClientAccess} has let through. */
-  public RespReply show(AclRequest.Show what) {
+  /**
+   * Takes only what {@link ClientAccess} has let through.
+   *
+   * @param isOverdue whether the request arrived so long ago that its client may have given up. Any
+   *     thread may ask
+   */
+  public CompletableFuture<RespReply> answer(AclRequest request, BooleanSupplier isOverdue) {
+    return switch (request) {
+      case AclRequest.Show what -> CompletableFuture.completedFuture(show(what));
+      case AclRequest.Change(TopologyChange change) ->
+          isOverdue.getAsBoolean()
+              ? CompletableFuture.completedFuture(ErrorReplies.REFUSED)
+              : change(change);
+    };
+  }
+
+  private RespReply show(AclRequest.Show what) {
     if (!knowsUsers()) {
       return ErrorReplies.REFUSED;
     }
@@ -96,8 +112,7 @@ public final class AccessControl {
             .toList());
   }
 
-  /** Likewise. */
-  public CompletableFuture<RespReply> change(TopologyChange change) {
+  private CompletableFuture<RespReply> change(TopologyChange change) {
     Optional<String> mistake =
         change instanceof TopologyChange.SetUser set ? mistakeIn(set) : Optional.empty();
     return mistake.isPresent()

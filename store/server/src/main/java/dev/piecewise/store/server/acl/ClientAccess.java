@@ -81,6 +81,11 @@ public final class ClientAccess {
     return Account.OPERATOR.equals(account);
   }
 
+  public boolean mayCountKeys() {
+    Account now = account;
+    return now != null && now.permissions().readsAll();
+  }
+
   /** Returns the request, a narrower one, or its refusal. */
   public ParsedRequest screen(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
     if (table != control.table()) {
@@ -106,10 +111,6 @@ public final class ClientAccess {
     return oldest == edits.getFirst().request()
         ? edits.removeFirst().ofReply().apply(reply)
         : reply;
-  }
-
-  private static RespReply withoutReceipt(RespReply reply) {
-    return reply instanceof RespReply.Array(List<RespReply> receipt) ? receipt.getFirst() : reply;
   }
 
   private RespReply withHiddenCursor(RespReply reply) {
@@ -230,10 +231,12 @@ public final class ClientAccess {
         || (need == Need.READ_ALL && !may.readsAll())
         || (need == Need.WRITE_ALL && !may.writesAll())) {
       return Optional.of(forbidden(name));
-    } else if (request instanceof Call.Concurrent(Command.RunOnce transaction)
-        && !may.commands().contains("get")
-        && transaction.ops().stream().anyMatch(Op.Get.class::isInstance)) {
-      return Optional.of(forbidden("get"));
+    } else if (request instanceof Call.Concurrent(Command.RunOnce transaction)) {
+      for (Op op : transaction.ops()) {
+        if (!may.commands().contains(CommandRights.commandOf(op))) {
+          return Optional.of(forbidden(CommandRights.commandOf(op)));
+        }
+      }
     }
     for (KeyUse use : request instanceof Call call ? KeyUse.allIn(call) : List.<KeyUse>of()) {
       if (!may.allows(use)) {
@@ -270,9 +273,9 @@ public final class ClientAccess {
             new Command.Scan(0, first.count(), ifReadable(first.prefix())),
             match.within(account.permissions().readable()));
       }
-      case Call.Concurrent(Command.Status status)
-          when !table.mayShowReceipt(status.id(), account.permissions()) ->
-          edits.add(new Edit(request, ClientAccess::withoutReceipt));
+      case Call.Concurrent(Command command) ->
+          TransactionReplies.editOf(command, account.permissions(), table)
+              .ifPresent(edit -> edits.add(new Edit(request, edit)));
       case Call.Control.EXEC, Call.Control.DISCARD -> {
         if (loggedInAtExec != null && request == Call.Control.EXEC) {
           become(loggedInAtExec);

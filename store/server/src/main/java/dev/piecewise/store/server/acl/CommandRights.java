@@ -3,6 +3,7 @@ package dev.piecewise.store.server.acl;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -80,6 +81,18 @@ final class CommandRights {
   private static String lowerCase(Bytes word) {
     return new String(word.unwrap(), 0, Math.min(word.length(), 32), ISO_8859_1)
         .toLowerCase(Locale.ROOT);
+  }
+
+  /** The command that an op of a TXN stands for. */
+  static String commandOf(Op op) {
+    return switch (op) {
+      case Op.Set _ -> "set";
+      case Op.Delete _ -> "del";
+      case Op.Add _ -> "incrby";
+      case Op.Get _, Op.IfEquals _ -> "get";
+      case Op.IfAbsent _, Op.IfPresent _ -> "exists";
+      default -> throw new IllegalArgumentException("a TXN has no such op: " + op.getClass());
+    };
   }
 
   static Optional<Need> needOf(String name) {

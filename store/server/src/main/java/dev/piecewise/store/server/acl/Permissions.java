@@ -51,13 +51,17 @@ record Permissions(Set<String> commands, List<Glob> readable, List<Glob> writabl
   }
 
   /** Patterns are compared as texts, so it errs towards false. */
-  boolean readsAllOf(Permissions other) {
-    return readsAll() || readable.containsAll(other.readable);
+  private boolean readsAllOf(List<Glob> patterns) {
+    return readsAll() || readable.containsAll(patterns);
+  }
+
+  boolean readsAllThatItWrites() {
+    return readsAllOf(writable);
   }
 
   boolean includes(Permissions other) {
     return commands.containsAll(other.commands)
-        && readsAllOf(other)
+        && readsAllOf(other.readable)
         && (writesAll() || writable.containsAll(other.writable));
   }
 }

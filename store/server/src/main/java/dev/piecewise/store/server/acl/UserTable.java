@@ -51,15 +51,11 @@ final class UserTable {
         .filter(it -> it.user().anyPassword() || it.user().passwords().contains(hash));
   }
 
-  /**
-   * A receipt does not say which keys its values are of, so the asker must be able to read all that
-   * any user of this id can. One who reads every key is trusted to choose its ids.
-   */
-  boolean mayShowReceipt(Bytes id, Permissions asker) {
+  /** Whether a user who may use this id can credit keys that it cannot read. */
+  boolean hasBlindWriterOf(Bytes id) {
     return accounts.values().stream()
         .map(Account::permissions)
-        .allMatch(
-            it -> !Glob.anyMatches(it.writable(), id) || it.readsAll() || asker.readsAllOf(it));
+        .anyMatch(it -> Glob.anyMatches(it.writable(), id) && !it.readsAllThatItWrites());
   }
 
   List<User> users() {

@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.server.acl.ClientAccess;
 import dev.piecewise.store.server.command.AclRequest;
 import dev.piecewise.store.server.command.NodeRequest;
@@ -31,6 +30,8 @@ final class ClientSession implements ReplyWriter.Dialogue {
   /** Stock clients read these fields of CLIENT INFO as numbers, and fail if one is missing. */
   private static final String UNKEPT_FIELDS =
       "sub=0 psub=0 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0";
+
+  private static final long ANSWER_MILLIS = 2_000;
 
   private final long id;
   private final Channel channel;
@@ -73,8 +74,10 @@ final class ClientSession implements ReplyWriter.Dialogue {
 
   /** Completes with the reply, once all that it needs has been found out. */
   CompletableFuture<RespReply> prepare(ParsedRequest.Report report) {
-    if (report.request() instanceof AclRequest.Change(TopologyChange change)) {
-      return clientRegistry.accessControl().change(change);
+    if (report.request() instanceof AclRequest request) {
+      return clientRegistry
+          .accessControl()
+          .answer(request, InputAge.overdueAfter(ANSWER_MILLIS, channel));
     }
     boolean counts =
         report.request() instanceof SessionRequest.Info(List<String> sections)
@@ -93,18 +96,18 @@ final class ClientSession implements ReplyWriter.Dialogue {
         name.ifPresent(text -> setLabel(Label.NAME, text));
         yield greeting();
       }
-      case SessionRequest.LogIn _, AclRequest.Change _ ->
+      case SessionRequest.LogIn _, AclRequest _ ->
           throw new IllegalStateException("it is carried out before it is answered");
       case SessionRequest.Ask.USER ->
           throw new IllegalStateException("it is answered as it is read");
-      case AclRequest.Show what -> clientRegistry.accessControl().show(what);
       case SessionRequest.Set(Label label, String text) -> {
         setLabel(label, text);
         yield RespReply.OK;
       }
       case SessionRequest.Info(List<String> sections) -> {
         int port = channel.localAddress() instanceof InetSocketAddress own ? own.getPort() : 0;
-        yield new RespReply.Text(InfoReport.of(sections, clientRegistry, port));
+        yield new RespReply.Text(
+            InfoReport.of(sections, clientRegistry, port, access.mayCountKeys()));
       }
       case SessionRequest.ListClients(List<Long> ids) ->
           new RespReply.Text(

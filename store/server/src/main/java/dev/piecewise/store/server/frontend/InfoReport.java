@@ -63,9 +63,11 @@ final class InfoReport {
     return Section.KEYSPACE.isAmong(wanted);
   }
 
-  static String of(List<String> wanted, ClientRegistry clients, int port) {
+  static String of(List<String> wanted, ClientRegistry clients, int port, boolean countsKeys) {
     var report = new InfoReport(clients, port);
-    Arrays.stream(Section.values()).filter(it -> it.isAmong(wanted)).forEach(report::write);
+    Arrays.stream(Section.values())
+        .filter(it -> it.isAmong(wanted) && (countsKeys || it != Section.KEYSPACE))
+        .forEach(report::write);
     return report.text.toString();
   }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells when a channel's input arrived. That is when it is read, unless it may have waited in the
@@ -59,6 +60,20 @@ final class InputAge extends ChannelDuplexHandler {
   static long ofLatestRead(Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
     return age == null ? 0 : age.arrivedMillis;
+  }
+
+  /**
+   * Tells any thread whether the latest input is from before a pause, or so much time has passed
+   * since this call.
+   */
+  static BooleanSupplier overdueAfter(long millis, Channel channel) {
+    InputAge age = channel.pipeline().get(InputAge.class);
+    if (age == null) {
+      return () -> false;
+    }
+    long deadlineMillis = age.pauses.nowMillis() + millis;
+    boolean satOutAPause = age.arrivedMillis < age.pauses.pausedUntilMillis();
+    return () -> satOutAPause || age.pauses.nowMillis() > deadlineMillis;
   }
 
   /**

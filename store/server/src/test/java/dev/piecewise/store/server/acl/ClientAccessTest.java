@@ -203,14 +203,74 @@ class ClientAccessTest {
   }
 
   @Test
-  void aReceiptIsNotShownUnderAnIdThatAnotherTeamMayHaveUsed() {
+  void theReceiptOfAnIdIsShownOnlyToAReaderOfEveryKey() {
     setUser("team on >pw ~ours:* ~ids:* +@all");
     setUser("other on >pw ~theirs:* ~ids:* +@all");
-    ClientAccess client = as("team");
-    ParsedRequest own = send(client, "txn.status ours:1");
-    ParsedRequest shared = send(client, "txn.status ids:1");
-    assertThat(client.shown(own, RECEIPT)).isEqualTo(RECEIPT);
-    assertThat(client.shown(shared, RECEIPT)).isEqualTo(new RespReply.Status("COMMITTED"));
+    setUser("auditor on >pw %R~* ~ours:* +@all");
+    for (String status : List.of("txn.status ours:1", "txn.status ids:1")) {
+      assertThat(shownTo("team", status, RECEIPT)).isEqualTo(new RespReply.Status("COMMITTED"));
+      assertThat(shownTo("auditor", status, RECEIPT)).isEqualTo(RECEIPT);
+    }
+    assertThat(shownTo("team", "txn ours:1 get ours:a", RECEIPT)).isEqualTo(RECEIPT);
+  }
+
+  @Test
+  void aDeclineDoesNotTellWhetherACreditToAnUnreadableKeyHeld() {
+    setUser("team on >pw ~ours:* %W~drop:* +@all");
+    setUser("other on >pw ~theirs:* +@all");
+    assertThat(indexesShownTo("team", "txn ours:t add drop:1 5 ifexists ours:a add ours:a 1"))
+        .containsExactly("-1", "-1", "-1");
+    assertThat(indexesShownTo("team", "txn ours:t addmin ours:a -5 0 add drop:1 4 add drop:2 1"))
+        .containsExactly("0", "-1", "-1");
+    assertThat(indexesShownTo("team", "txn.status ours:t")).containsExactly("-1", "-1", "-1");
+    assertThat(indexesShownTo("team", "txn ours:t ifexists ours:a add ours:a -5 add drop:1 5"))
+        .containsExactly("0", "1", "2");
+    assertThat(indexesShownTo("other", "txn.status theirs:t")).containsExactly("0", "1", "2");
+  }
+
+  private List<String> indexesShownTo(String user, String command) {
+    return Stream.of(0, 1, 2)
+        .map(index -> shownTo(user, command, new RespReply.Status("DECLINED " + index)))
+        .map(reply -> ((RespReply.Status) reply).text().replace("DECLINED ", ""))
+        .toList();
+  }
+
+  private RespReply shownTo(String user, String command, RespReply reply) {
+    ClientAccess client = as(user);
+    ParsedRequest request = send(client, command);
+    assertThat(errorOf(request)).isEmpty();
+    return client.editsAReply() ? client.shown(request, reply) : reply;
+  }
+
+  @Test
+  void eachOpOfATransactionNeedsTheCommandThatItStandsFor() {
+    for (String pair :
+        List.of(
+            "set: set k v",
+            "del: del k",
+            "incrby: add k 1",
+            "incrby: addmin k -1 0",
+            "get: get k",
+            "get: ifeq k v",
+            "exists: ifabsent k",
+            "exists: ifexists k")) {
+      String[] commandAndOp = pair.split(": ", -1);
+      setUser("with reset on >pw ~* +txn +" + commandAndOp[0]);
+      setUser("without reset on >pw ~* +@all -" + commandAndOp[0]);
+      assertAllowed("with", "txn t " + commandAndOp[1]);
+      assertDenied("without", "txn t " + commandAndOp[1]);
+    }
+  }
+
+  @Test
+  void offAndResetEndLoginsThoughTheSameCommandHasOn() {
+    setUser("team on >pw ~* +@all");
+    for (String rules : List.of("off resetpass >pw on", "reset on >pw ~* +@all")) {
+      ClientAccess before = as("team");
+      setUser("team " + rules);
+      assertThat(errorOf(send(before, "get a"))).as(rules).startsWith("NOAUTH");
+      assertAllowed("team", "get a");
+    }
   }
 
   @Test
