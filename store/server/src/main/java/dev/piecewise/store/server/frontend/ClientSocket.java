@@ -75,6 +75,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       ClientRegistry clients,
       BooleanSupplier congested,
       BooleanSupplier mayServe,
+      BooleanSupplier holdsLease,
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin) {}
 
@@ -453,7 +454,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void answer(RespReply given, ByteBuf out) {
     RespReply respReply =
-        shared.mayServe().getAsBoolean()
+        shared.mayServe().getAsBoolean() && shared.holdsLease().getAsBoolean()
             ? given
             : UnconfirmedReplies.inPlaceOf(given, requestBacklog.oldest());
     ClientAccess access = clientSession.access();

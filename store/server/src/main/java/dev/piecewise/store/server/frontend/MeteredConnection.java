@@ -4,8 +4,8 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.SocketProtocol;
-import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs a connection, and tells its socket how much it holds. The socket could not ask, since it has
@@ -16,12 +16,13 @@ final class MeteredConnection implements Machine<Object> {
   private final Connection connection;
   private final Channel channel;
   private final PauseDetector pauses;
-  private final Monitor monitor;
+  private final BooleanSupplier canServe;
   private long reportedBytes;
   private long pausedUntilMillis = PauseDetector.NO_PAUSE;
 
-  MeteredConnection(Connection connection, Channel channel, PauseDetector pauses, Monitor monitor) {
-    this.monitor = monitor;
+  MeteredConnection(
+      Connection connection, Channel channel, PauseDetector pauses, BooleanSupplier canServe) {
+    this.canServe = canServe;
     this.pauses = pauses;
     this.connection = connection;
     this.channel = channel;
@@ -34,7 +35,7 @@ final class MeteredConnection implements Machine<Object> {
       pausedUntilMillis = latestMillis;
       connection.receive(new SocketProtocol.Paused(latestMillis), context);
     }
-    if (message instanceof SocketProtocol.Calls calls && monitor.outage().isPresent()) {
+    if (message instanceof SocketProtocol.Calls calls && !canServe.getAsBoolean()) {
       // A node that cannot serve refuses them at once, as it does those from before a pause.
       long untilMillis = Math.max(pausedUntilMillis, calls.arrivedMillis() + 1);
       connection.receive(new SocketProtocol.Paused(untilMillis), context);

@@ -76,6 +76,7 @@ public final class RespServer implements AutoCloseable {
             clientRegistry,
             node::isCongested,
             settings.mayServe(),
+            settings.holdsLease(),
             settings.prover(),
             settings.admin());
     ChannelFuture bound =
@@ -177,7 +178,7 @@ public final class RespServer implements AutoCloseable {
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD),
                     client,
                     pauses,
-                    monitor),
+                    () -> monitor.outage().isEmpty() && shared.holdsLease().getAsBoolean()),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
     Ref<Store.Reply> asker = connection.as(Store.CLIENT);

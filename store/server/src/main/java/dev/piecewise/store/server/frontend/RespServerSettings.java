@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * @param admin answers the arguments of a PIECEWISE command, without blocking
  * @param mayServe while this is false, which is never for long, all input waits, and no answer of
  *     the store is passed on
+ * @param holdsLease while this is false, which may last, requests for data are refused, and no
+ *     answer of the store is passed on
  * @param clientMemoryBytes for the requests and replies of all clients together
  */
 public record RespServerSettings(
@@ -29,6 +31,7 @@ public record RespServerSettings(
     NodeAuthenticator prover,
     Function<List<Bytes>, CompletableFuture<Bytes>> admin,
     BooleanSupplier mayServe,
+    BooleanSupplier holdsLease,
     int maxClients,
     long clientMemoryBytes) {
 
@@ -46,6 +49,7 @@ public record RespServerSettings(
       NodeAuthenticator prover,
       Function<List<Bytes>, CompletableFuture<Bytes>> admin,
       BooleanSupplier mayServe,
+      BooleanSupplier holdsLease,
       long clientMemoryBytes) {
     this(
         address,
@@ -55,6 +59,7 @@ public record RespServerSettings(
         prover,
         admin,
         mayServe,
+        holdsLease,
         clientsThatFit(),
         clientMemoryBytes);
   }
@@ -68,6 +73,7 @@ public record RespServerSettings(
         prover,
         admin,
         mayServe,
+        holdsLease,
         maxClients,
         clientMemoryBytes);
   }

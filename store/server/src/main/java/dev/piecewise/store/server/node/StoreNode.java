@@ -318,6 +318,7 @@ public final class StoreNode implements AutoCloseable {
             new OperatorToken(secret)::prove,
             adminCommands::answer,
             () -> generations.mayServe() && access.mayServe(),
+            generations::mayServe,
             nodeWiring.clientMemoryBytes());
     JitWarmup.pingOnce(node, nodeWiring.coordinators(), settings);
     try {

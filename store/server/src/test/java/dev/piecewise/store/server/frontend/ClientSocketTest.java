@@ -46,6 +46,7 @@ class ClientSocketTest {
             clientRegistry,
             () -> false,
             () -> true,
+            () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
     var clientSession = clientRegistry.admit(channel);

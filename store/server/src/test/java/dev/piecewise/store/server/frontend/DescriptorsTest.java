@@ -29,6 +29,7 @@ class DescriptorsTest {
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>(),
             () -> true,
+            () -> true,
             0);
     System.out.println("clients: " + settings.maxClients());
   }

@@ -82,6 +82,7 @@ final class Doorstep implements AutoCloseable {
                     Optional.of("proof").filter(_ -> challenge.equals(Bytes.of("challenge"))),
                 Doorstep::admin,
                 () -> true,
+                () -> true,
                 maxClients,
                 clientMemoryBytes),
             new Monitor());

@@ -43,6 +43,7 @@ class SheddingTest {
             clientRegistry,
             () -> false,
             () -> true,
+            () -> true,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
     var clientSession = clientRegistry.admit(channel);

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node loses its right to serve between a request and the store's answer. */
 class UnconfirmedRepliesTest {
-  private boolean mayServe = true;
+  private boolean holdsLease = true;
 
   @ParameterizedTest
   @CsvSource({
@@ -50,7 +50,8 @@ class UnconfirmedRepliesTest {
             new CommandTable(true),
             clients,
             () -> false,
-            () -> mayServe,
+            () -> true,
+            () -> holdsLease,
             (_, _) -> Optional.empty(),
             _ -> new CompletableFuture<>());
     channel
@@ -60,7 +61,7 @@ class UnconfirmedRepliesTest {
                 channel, clients.admit(channel), shared, () -> ClientShare.UNLIMITED, _ -> {}));
 
     channel.writeInbound(Unpooled.copiedBuffer(request + "\r\n", US_ASCII));
-    mayServe = false;
+    holdsLease = false;
     var replied = new SocketProtocol.Replied(new RespReply.Status(answer));
     channel.pipeline().fireUserEventTriggered(new ClientSocket.Delivery(List.of(replied)));
 
