@@ -47,7 +47,7 @@ class AbsurdPeerTest implements Network.Listener {
       }
       stranger.admitBy(
           new VersionAdmission(
-              new NodeVersion(Release.THIS, folder.data(66), true),
+              new NodeVersion(Release.THIS, folder.data(0), true),
               new NodeGeneration(folder.data(66), true, 66, Map.of())));
       stranger.meet(0, config.node(0).peer().resolve());
       FrameBatcher frameBatcher = stranger.newOutbox();

@@ -37,7 +37,7 @@ class RollingUpgradeTest {
       NODES.forEach(nodes::found);
       nodes.restartAll();
       nodes.awaitAllUp();
-      assertThat(nodes.run(0, "upgrade").succeeds().out()).contains("already at version 1");
+      assertThat(nodes.run(0, "upgrade").succeeds().out()).contains("already at version 2");
 
       try (var load =
           new Background(
@@ -46,7 +46,7 @@ class RollingUpgradeTest {
         nodes.overlay(Optional.of(next));
         restart(nodes, 0, load);
         assertThat(nodes.run(1, "status").out())
-            .contains("version 1: mixed", "Release next, for versions 1 to 2, is on node 0");
+            .contains("version 2: mixed", "Release next, for versions 1 to 3, is on node 0");
         nodes.run(0, "upgrade").isRefused("until all have the same release");
 
         nodes.overlay(Optional.empty());
@@ -58,10 +58,10 @@ class RollingUpgradeTest {
           assertThat(marks(config)).noneMatch(it -> it.matches("greeted.*|.*unreadable messages"));
           restart(nodes, node, load);
         }
-        assertThat(nodes.run(1, "status").out()).contains("version 1: upgradable", "`upgrade`");
+        assertThat(nodes.run(1, "status").out()).contains("version 2: upgradable", "`upgrade`");
         assertThat(marks(config)).noneMatch(it -> it.startsWith("greeted"));
 
-        assertThat(nodes.run(1, "upgrade").succeeds().out()).contains("now at version 2");
+        assertThat(nodes.run(1, "upgrade").succeeds().out()).contains("now at version 3");
         nodes.await(
             "each has greeted each",
             () -> marks(config).stream().filter(it -> it.startsWith("greeted")).count() == 9);
@@ -79,20 +79,20 @@ class RollingUpgradeTest {
     assertThat(nodes.run(0, "upgrade").err()).contains("no answer from node 2");
     nodes.overlay(Optional.empty());
     nodes.start(2);
-    nodes.awaitRefusal(2, "is of a cluster at version 2");
+    nodes.awaitRefusal(2, "is of a cluster at version 3");
 
     Folders.erase(nodes.data(2));
     nodes.start(2);
-    nodes.awaitLog(2, "the cluster is at version 2");
-    nodes.await("status names it", () -> nodes.run(0, "status").out().contains("2: mismatch"));
-    assertThat(nodes.status().version().reason()).contains("for version 1, is on node 2");
+    nodes.awaitLog(2, "the cluster is at version 3");
+    nodes.await("status names it", () -> nodes.run(0, "status").out().contains("3: mismatch"));
+    assertThat(nodes.status().version().reason()).contains("for versions 1 to 2, is on node 2");
     assertThat(nodes.status().nodes().get(2).state()).isNotEqualTo(Status.Life.UP);
 
     nodes.kill(2);
     nodes.overlay(Optional.of(next));
     nodes.start(2);
     nodes.awaitAllUp();
-    assertThat(nodes.run(2, "status").out()).contains("at version 2, on release next.");
+    assertThat(nodes.run(2, "status").out()).contains("at version 3, on release next.");
   }
 
   private static void restart(SeparateNodes nodes, int node, Background load) throws Exception {

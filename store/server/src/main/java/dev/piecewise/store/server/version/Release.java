@@ -7,8 +7,8 @@ package dev.piecewise.store.server.version;
  * @param newest raised by each release that sends or stores anything new
  */
 public record Release(String name, int oldest, int newest) {
-  public static final String NAME = "0.1.0";
-  public static final Release THIS = new Release(NAME, 1, 1);
+  public static final String NAME = "0.2.0";
+  public static final Release THIS = new Release(NAME, 1, 2);
 
   public boolean runs(int version) {
     return oldest <= version && version <= newest;
