@@ -206,13 +206,13 @@ class FeedTest {
             .toArray(String[]::new));
   }
 
-  private static Process spawn(String... words) throws IOException {
+  static Process spawn(String... words) throws IOException {
     var command = new ArrayList<>(new InProcessSubcommands().launcher());
     command.addAll(List.of(words));
     return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
-  private static List<String> linesOf(Process verb) throws InterruptedException {
+  static List<String> linesOf(Process verb) throws InterruptedException {
     List<String> lines = verb.inputReader(UTF_8).lines().toList();
     assertThat(verb.waitFor()).isZero();
     return lines;

@@ -21,6 +21,7 @@ import org.tukaani.xz.XZInputStream;
  * @param confirmed how the folder's state was confirmed when it was made
  * @param placement each shard's nodes, once the change that was under way has finished
  * @param values the acknowledged plain writes; null for a deletion
+ * @param feeds the ids that the feed gave after each cursor; null in a release without a feed
  */
 record OldFolder(
     String confirmed,
@@ -28,7 +29,8 @@ record OldFolder(
     int accounts,
     long opening,
     List<Transfer> transfers,
-    Map<String, String> values) {
+    Map<String, String> values,
+    Map<String, List<String>> feeds) {
   private static final String MARKER = "place-";
   private static final int MARKER_DIGITS = 16;
 

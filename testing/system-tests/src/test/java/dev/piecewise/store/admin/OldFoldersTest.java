@@ -2,7 +2,9 @@ package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.admin.OldFolder.Transfer;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
@@ -10,6 +12,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,44 +23,82 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades in place from folders that a release wrote, and audits them by what it told clients. */
 class OldFoldersTest {
-  private static final Path RELEASE = Path.of("..", "old-folders", "d98a959a");
+  private static final String UNVERSIONED = "d98a959a";
+  private static final String VERSION_1 = "305d4910";
   private static final String COMMITTED = "COMMITTED";
   private static final String UNKNOWN = "UNKNOWN";
 
   @TempDir Path dir;
 
-  @Test
-  void undecidedTransactionsAreDecided() throws Exception {
-    upgrade("mid-transaction");
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void undecidedTransactionsAreDecided(String release) throws Exception {
+    upgrade(release, "mid-transaction");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void aSplitFinishes(String release) throws Exception {
+    upgrade(release, "mid-split");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void aMoveFinishes(String release) throws Exception {
+    upgrade(release, "mid-move");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void loadedTablesOpen(String release) throws Exception {
+    upgrade(release, "loaded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void aRecoveredClusterServes(String release) throws Exception {
+    upgrade(release, "recovered");
   }
 
   @Test
-  void aSplitFinishes() throws Exception {
-    upgrade("mid-split");
+  void cursorsGoOnBeforeAndAfterTheVersionIsRaised() throws Exception {
+    OldFolder told = unpack(VERSION_1, "backed-up");
+    assertThat(told.feeds()).hasSize(2);
+    try (var cluster = TestCluster.resume(dir.resolve("cluster"));
+        Client client = cluster.connect(0)) {
+      for (var feed : told.feeds().entrySet()) {
+        assertThat(idsAfter(feed.getKey())).containsExactlyInAnyOrderElementsOf(feed.getValue());
+      }
+      cluster.run("upgrade").succeeds();
+      assertThat(insist(client, addOne("later"))).isEqualTo(COMMITTED);
+      for (var feed : told.feeds().entrySet()) {
+        assertThat(idsAfter(feed.getKey()))
+            .containsExactlyInAnyOrderElementsOf(
+                Stream.concat(feed.getValue().stream(), Stream.of("later")).toList());
+      }
+    }
   }
 
   @Test
-  void aMoveFinishes() throws Exception {
-    upgrade("mid-move");
-  }
-
-  @Test
-  void loadedTablesOpen() throws Exception {
-    upgrade("loaded");
-  }
-
-  @Test
-  void aRecoveredClusterServes() throws Exception {
-    upgrade("recovered");
+  void aBackupIsRestored() throws Exception {
+    OldFolder told = unpack(VERSION_1, "backed-up");
+    Path restored = dir.resolve("restored");
+    Verb.run("restore", "--from", dir.resolve("cluster/backup"), "--dir", restored).succeeds();
+    try (var cluster = TestCluster.resume(restored);
+        Client client = cluster.connect(0)) {
+      audit(client, told);
+    }
   }
 
   /** Nodes that are started one by one have no witness until they are given one. */
   @Test
   void realMachinesWaitForResumeAtTheirFirstStart() throws Exception {
-    OldFolder told = OldFolder.unpack(RELEASE.resolve("mid-transaction.zip.xz"), dir);
+    OldFolder told = unpack(UNVERSIONED, "mid-transaction");
     var folder = new ClusterFolder(dir.resolve("cluster"));
     ClusterConfig before = folder.config().orElseThrow();
     int port = Ports.freeFor(before.ids().size());
@@ -85,7 +126,7 @@ class OldFoldersTest {
   /** Three retention times pass, after which the release would have paid each resend again. */
   @Test
   void undatedIdsAreKeptForEverAndDatedOnesExpire() throws Exception {
-    OldFolder told = OldFolder.unpack(RELEASE.resolve("short-retention.zip.xz"), dir);
+    OldFolder told = unpack(UNVERSIONED, "short-retention");
     try (var cluster = TestCluster.resume(dir.resolve("cluster"));
         Client client = cluster.connect(0)) {
       String dated = "new@" + (System.currentTimeMillis() + 4_000);
@@ -114,6 +155,19 @@ class OldFoldersTest {
     }
   }
 
+  private OldFolder unpack(String release, String scene) throws IOException {
+    return OldFolder.unpack(Path.of("..", "old-folders", release, scene + ".zip.xz"), dir);
+  }
+
+  private List<String> idsAfter(String cursor) throws Exception {
+    var ids = new ArrayList<String>();
+    Process feed = FeedTest.spawn("feed", "--dir=" + dir.resolve("cluster"), "--after=" + cursor);
+    for (String line : FeedTest.linesOf(feed)) {
+      ids.add(new ObjectMapper().readTree(line).get("id").asText());
+    }
+    return ids;
+  }
+
   private static List<String> addOne(String... idAndDeadline) {
     return Stream.of(List.of("TXN"), List.of(idAndDeadline), List.of("ADD", "sum", "1"))
         .flatMap(List::stream)
@@ -121,8 +175,8 @@ class OldFoldersTest {
   }
 
   /** The restart reads what this build has written on top of the old rows. */
-  private void upgrade(String scene) throws Exception {
-    OldFolder told = OldFolder.unpack(RELEASE.resolve(scene + ".zip.xz"), dir);
+  private void upgrade(String release, String scene) throws Exception {
+    OldFolder told = unpack(release, scene);
     try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
       awaitSettled(cluster, told);
       Map<String, String> outcomes;
@@ -134,6 +188,8 @@ class OldFoldersTest {
         assertThat(audit(client, told)).isEqualTo(outcomes);
       }
 
+      assertThat(cluster.status().version().cluster()).isEqualTo(1);
+      cluster.run("upgrade").succeeds();
       cluster.killAll();
       cluster.run("up").succeeds();
       awaitSettled(cluster, told);
