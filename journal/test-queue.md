@@ -30,7 +30,7 @@ So each job gets a session, and a batch job lowers its session's weight too.
 
 **Starvation.** Four classes watch for a few seconds that nothing is served, and would pass on a cluster that got no CPU. The runner reads each thread's `schedstat`. A cluster is starved if, for 4 s, its threads
 wait for more than a core each and yet get less than a third of its cores. One that overloads its own cores waits too, but uses them. With 40 busy loops on its two cores, `RemovedPeerTest` passed and the runner failed it.
-This does not see a slow disk, which all jobs share, or time that a hypervisor takes from a running thread.
+This does not see a slow disk, which all jobs share. At first it [lost the time of killed nodes](bug-starved-by-its-own-nodes.md).
 
 **No root.** As `nobody` on two cores, with user namespaces, clusters and the browser passed. Only `StatusTest`'s hung disk needs root, for its loop device.
 

@@ -37,7 +37,6 @@ final class RunningJob {
   private final long began = System.nanoTime();
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
   private final StarvationDetector starvation;
-  private boolean starved;
   private int eventBytesRead;
   private long mebibytes;
   private long peakMebibytes;
@@ -50,10 +49,15 @@ final class RunningJob {
     this.places = places;
     Files.createDirectories(places.temporary());
     Files.createFile(places.events());
-    starvation = new StarvationDetector(slot.allowed().size());
+    starvation = new StarvationDetector(slot.allowed());
     boolean isJunit = first() instanceof Case.Test;
     ledger = new Ledger(isJunit ? slot.job().cases() : List.of(), splitMethods);
     process = builder(sandbox).redirectOutput(places.log().toFile()).start();
+    if (isJunit
+        && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores()
+        && !slot.job().needs().batch()) {
+      Thread.ofPlatform().daemon().start(() -> starvation.watch(process));
+    }
   }
 
   private Case first() {
@@ -137,11 +141,6 @@ final class RunningJob {
   void watch() {
     long kibibytes = 0;
     List<ProcessHandle> descendants = process.descendants().toList();
-    if (first() instanceof Case.Test
-        && slot.job().needs().cores() >= Needs.OF_A_CLUSTER.cores()
-        && !slot.job().needs().batch()) {
-      starved |= starvation.isStarved(seconds(), StarvationDetector.threadsOf(descendants));
-    }
     for (ProcessHandle child : descendants) {
       child.info().totalCpuDuration().ifPresent(cpu -> cpuByPid.put(child.pid(), cpu));
       try {
@@ -203,10 +202,7 @@ final class RunningJob {
         if (code != 0 && missing.isEmpty()) {
           outcomes.add(new Outcome(name, Verdict.FAILED, ending));
         }
-        if (starved) {
-          outcomes.add(
-              new Outcome(name, Verdict.STARVED, "Other programs kept it from its cores."));
-        }
+        starvation.finding().ifPresent(it -> outcomes.add(new Outcome(name, Verdict.STARVED, it)));
         yield outcomes;
       }
       case Case.Script _ ->

@@ -1,12 +1,9 @@
 package dev.piecewise.runner;
 
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Notices when something else has taken a job's cores. Some tests watch for a few seconds that a
@@ -20,51 +17,64 @@ final class StarvationDetector {
   private static final double LIMIT_SECONDS = 4;
 
   private static final double LEAST_SHARE = 1 / 3.0;
+  private static final long SAMPLE_MILLIS = 1_500;
+  private static final long RESAMPLE_MILLIS = 50;
 
-  /** How long a thread has run, and how long it has waited for a core. */
-  record Usage(double ranSeconds, double waitedSeconds) {}
+  private final List<Integer> cores;
+  private CpuUsage previous;
+  private CpuUsage lastUnstarved;
+  private volatile String finding;
 
-  private final int cores;
-  private Map<String, Usage> before = Map.of();
-  private double lastSeconds;
-  private double starvedSeconds;
-
-  StarvationDetector(int cores) {
+  StarvationDetector(List<Integer> cores) {
     this.cores = cores;
   }
 
-  /** Takes the usage of each thread so far. Returns true once the limit is reached. */
-  boolean isStarved(double seconds, Map<String, Usage> threads) {
-    double ran = 0;
-    double waited = 0;
-    for (var thread : threads.entrySet()) {
-      Usage earlier = before.getOrDefault(thread.getKey(), new Usage(0, 0));
-      ran += thread.getValue().ranSeconds() - earlier.ranSeconds();
-      waited += thread.getValue().waitedSeconds() - earlier.waitedSeconds();
-    }
-    double interval = seconds - lastSeconds;
-    boolean starved = waited > cores * interval && ran < LEAST_SHARE * cores * interval;
-    starvedSeconds = starved ? starvedSeconds + interval : 0;
-    before = threads;
-    lastSeconds = seconds;
-    return starvedSeconds >= LIMIT_SECONDS;
-  }
-
-  static Map<String, Usage> threadsOf(List<ProcessHandle> processes) {
-    var threads = new HashMap<String, Usage>();
-    for (ProcessHandle process : processes) {
-      File[] tasks = new File("/proc/" + process.pid() + "/task").listFiles();
-      for (File task : tasks == null ? new File[0] : tasks) {
+  /**
+   * Samples until the process ends. It needs a thread of its own: one that also waits for the disk
+   * would take long samples, and a starvation would vanish in their average.
+   */
+  void watch(Process process) {
+    try {
+      for (long pause = 0; !process.waitFor(pause, TimeUnit.MILLISECONDS); ) {
         try {
-          String[] nanos = Files.readString(Path.of(task.getPath(), "schedstat")).split(" ", -1);
-          threads.put(
-              task.getName(),
-              new Usage(Long.parseLong(nanos[0]) / 1e9, Long.parseLong(nanos[1]) / 1e9));
+          add(CpuUsage.of(process.toHandle(), cores));
+          pause = SAMPLE_MILLIS;
         } catch (IOException _) {
-          // It has just ended.
+          pause = RESAMPLE_MILLIS;
         }
       }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
-    return threads;
+  }
+
+  void add(CpuUsage now) {
+    if (previous == null || !isStarvedBetween(previous, now)) {
+      lastUnstarved = now;
+    }
+    previous = now;
+    double seconds = now.clock() - lastUnstarved.clock();
+    if (seconds >= LIMIT_SECONDS) {
+      finding =
+          ("For %.1f s, %.1f of its threads waited for a core, yet it got only %.1f of its %d"
+                  + " cores. A hypervisor took %.1f, and other programs or the kernel the rest.")
+              .formatted(
+                  seconds,
+                  now.waitedSince(lastUnstarved) / seconds,
+                  (now.ran() - lastUnstarved.ran()) / seconds,
+                  cores.size(),
+                  (now.stolen() - lastUnstarved.stolen()) / seconds);
+    }
+  }
+
+  /** Describes the latest time that the job was starved, if it ever was. */
+  Optional<String> finding() {
+    return Optional.ofNullable(finding);
+  }
+
+  private boolean isStarvedBetween(CpuUsage earlier, CpuUsage later) {
+    double available = cores.size() * (later.clock() - earlier.clock());
+    return later.waitedSince(earlier) > available
+        && later.ran() - earlier.ran() < LEAST_SHARE * available;
   }
 }
