@@ -14,19 +14,20 @@ import dev.piecewise.store.server.command.CommandTable;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.Glob;
 import dev.piecewise.store.server.command.KeyUse;
+import dev.piecewise.store.server.command.NodeRequest;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.SessionRequest;
 import dev.piecewise.store.server.resp.RespReply;
 import dev.piecewise.store.server.resp.RespReply.Problem;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * One connection's user. Every request passes {@link #screen} as it is read, and nothing behind
- * that looks at rights. Other threads call only {@link #userName}.
+ * One connection's user. Every request passes {@link #screen} as it is parsed, and that verdict
+ * holds until the next of the {@link #revocations}. Other threads call only that and {@link
+ * #userName}.
  */
 public final class ClientAccess {
   /** In place of {@code PIECEWISE NODE}, for a client that may not see which keys are in doubt. */
@@ -45,7 +46,7 @@ public final class ClientAccess {
       new Problem("NOPERM only an operator may change the cluster: send AUTH operator TOKEN");
   private static final Problem FOREIGN_KEY = new Problem("NOPERM No permissions to access a key");
   private static final Problem RIGHTS_LOST =
-      new Problem("NOPERM the user has lost rights since MULTI, so the transaction is discarded");
+      new Problem("NOPERM the user has lost rights since MULTI");
 
   private final AccessControl control;
 
@@ -60,16 +61,20 @@ public final class ClientAccess {
 
   private boolean unrestricted;
 
-  /** From an AUTH inside MULTI, or null. */
-  private Account loggedInAtExec;
+  private final RightsInUse rightsInUse;
 
-  /** The unanswered calls whose replies the client must not see as they are, oldest first. */
-  private final ArrayDeque<Edit> edits = new ArrayDeque<>(0);
+  /** The one whose rights are the {@link #rightsInUse}, or null. */
+  private Account inUse;
 
-  private record Edit(ParsedRequest request, UnaryOperator<RespReply> ofReply) {}
+  private int revocationsAtScreening;
+  private int revocationsAtMulti;
+
+  /** Carries out an AUTH that is queued by MULTI. Null if there is none. */
+  private Runnable queuedLogIn;
 
   public ClientAccess(AccessControl control) {
     this.control = control;
+    rightsInUse = new RightsInUse(control);
   }
 
   public String userName() {
@@ -86,31 +91,91 @@ public final class ClientAccess {
     return now != null && now.permissions().readsAll();
   }
 
-  /** Returns the request, a narrower one, or its refusal. */
-  public ParsedRequest screen(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
+  /** Takes the requests in their order. */
+  @SuppressWarnings("ReferenceEquality") // To compare accounts would cost more than to add one.
+  public ScreenedRequest screen(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
+    revocationsAtScreening = revocations();
     if (table != control.table()) {
-      Account before = account;
       become(loggedIn);
-      if (insideMulti
-          && before != null
-          && (account == null || !account.permissions().includes(before.permissions()))) {
-        return new ParsedRequest.Goodbye(RIGHTS_LOST);
-      }
     }
-    return unrestricted && (request instanceof Call.Concurrent || request instanceof Call.Data)
-        ? request
-        : judge(words, request, insideMulti);
+    if (!insideMulti) {
+      revocationsAtMulti = revocationsAtScreening;
+      queuedLogIn = null;
+    }
+    if (account != inUse && account != null) {
+      inUse = account;
+      rightsInUse.use(loggedIn, inUse.permissions(), table);
+    }
+    if (unrestricted && (request instanceof Call.Concurrent || request instanceof Call.Data)) {
+      return unedited(request);
+    }
+    Account formerLogIn = loggedIn;
+    ParsedRequest judged = judge(words, request, insideMulti);
+    if (loggedIn != formerLogIn) {
+      return new ScreenedRequest(judged, UnaryOperator.identity(), true, revocationsAtScreening);
+    }
+    return insideMulti && request == Call.Control.EXEC ? endOfMulti(judged) : narrowed(judged);
   }
 
-  public boolean editsAReply() {
-    return !edits.isEmpty();
+  /**
+   * How often rights were taken away on which unanswered or queued requests relied. None of those
+   * may begin afterwards.
+   */
+  public int revocations() {
+    return rightsInUse.revocations();
   }
 
-  /** What the client is told in reply to its oldest request. */
-  public RespReply shown(ParsedRequest oldest, RespReply reply) {
-    return oldest == edits.getFirst().request()
-        ? edits.removeFirst().ofReply().apply(reply)
-        : reply;
+  /** Every request has been answered, and none is queued by MULTI. */
+  public void noteIdle() {
+    inUse = null;
+    rightsInUse.clear();
+  }
+
+  public boolean isRevoked(ScreenedRequest screened) {
+    return screened.revocations() != revocations();
+  }
+
+  /** What the client is told in place of a reply. */
+  public RespReply shown(ScreenedRequest screened, RespReply reply) {
+    return screened.edit().apply(isRevoked(screened) ? withoutNodeRequests(reply) : reply);
+  }
+
+  /** These are carried out only as their replies are written. */
+  private static RespReply withoutNodeRequests(RespReply reply) {
+    return switch (reply) {
+      case NodeRequest _, SessionRequest.Info _ -> ErrorReplies.REFUSED;
+      case RespReply.Array(List<RespReply> items) ->
+          new RespReply.Array(items.stream().map(ClientAccess::withoutNodeRequests).toList());
+      default -> reply;
+    };
+  }
+
+  /** Even an EXEC that may not run ends its transaction. */
+  private ScreenedRequest endOfMulti(ParsedRequest judged) {
+    if (judged instanceof Call.Refused(Problem problem)) {
+      return edited(Call.Control.DISCARD, _ -> ErrorReplies.aborted(problem));
+    } else if (revocationsAtMulti != revocations()) {
+      return edited(Call.Control.DISCARD, _ -> ErrorReplies.aborted(RIGHTS_LOST));
+    } else if (queuedLogIn == null) {
+      return unedited(judged);
+    }
+    Runnable logIn = queuedLogIn;
+    UnaryOperator<RespReply> loggingIn =
+        reply -> {
+          if (reply instanceof RespReply.Array) {
+            logIn.run();
+          }
+          return reply;
+        };
+    return new ScreenedRequest(judged, loggingIn, true, revocationsAtScreening);
+  }
+
+  private ScreenedRequest unedited(ParsedRequest request) {
+    return edited(request, UnaryOperator.identity());
+  }
+
+  private ScreenedRequest edited(ParsedRequest request, UnaryOperator<RespReply> edit) {
+    return new ScreenedRequest(request, edit, false, revocationsAtScreening);
   }
 
   private RespReply withHiddenCursor(RespReply reply) {
@@ -125,23 +190,27 @@ public final class ClientAccess {
   private void become(Account who) {
     loggedIn = who;
     table = control.table();
-    if (who == null) {
-      account = table.anonymous().orElse(null);
-    } else if (who.equals(Account.OPERATOR)) {
-      account = who;
-    } else {
-      account =
-          table
-              .enabled(who.user().name())
-              .filter(now -> now.user().since() == who.user().since())
-              .orElse(null);
-    }
+    account = continuationOf(who, table).orElse(null);
     unrestricted = account != null && account.permissions().includes(Permissions.ALL);
+  }
+
+  /** What has become of a login, or of none if it is null. Empty if it has ended. */
+  static Optional<Account> continuationOf(Account login, UserTable table) {
+    if (login == null) {
+      return table.anonymous();
+    }
+    return login.equals(Account.OPERATOR)
+        ? Optional.of(login)
+        : table
+            .enabled(login.user().name())
+            .filter(now -> now.user().since() == login.user().since());
   }
 
   private ParsedRequest judge(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
     return switch (request) {
       case ParsedRequest.Goodbye _, Call.Refused _, Call.RefusedWatch _ -> request;
+      case Call.Control end when end == Call.Control.DISCARD && insideMulti && account == null ->
+          request;
       case ParsedRequest.Admin question -> judge(question);
       case Call.Local(SessionRequest.LogIn logIn) -> logIn(logIn, RespReply.OK, insideMulti);
       case Call.Local(SessionRequest.Hello(var protocol, var name, var logIn))
@@ -155,9 +224,7 @@ public final class ClientAccess {
         if (request instanceof Call.Watch watch && refusal.equals(Optional.of(USERS_UNKNOWN))) {
           yield new Call.RefusedWatch(USERS_UNKNOWN, watch.keys());
         }
-        yield refusal.isPresent()
-            ? CommandTable.refuse(words.getFirst(), refusal.get())
-            : narrowed(request);
+        yield refusal.isPresent() ? CommandTable.refuse(words.getFirst(), refusal.get()) : request;
       }
     };
   }
@@ -188,8 +255,8 @@ public final class ClientAccess {
       return new Call.Failing(USERS_UNKNOWN);
     } else if (name.equals(User.DEFAULT.name()) && table.anonymous().isPresent()) {
       // It has proved nothing, and must not outlast the password that this user may be given.
-      if (request.user().isPresent() && !insideMulti) {
-        become(null);
+      if (request.user().isPresent()) {
+        logInAs(null, insideMulti);
       }
       return request.user().isPresent() ? new Call.Local(success) : new Call.Failing(NO_PASSWORD);
     } else {
@@ -197,12 +264,17 @@ public final class ClientAccess {
     }
     if (found.isEmpty()) {
       return new Call.Failing(WRONG_PASSWORD);
-    } else if (insideMulti) {
-      loggedInAtExec = found.get();
-    } else {
-      become(found.get());
     }
+    logInAs(found.get(), insideMulti);
     return new Call.Local(success);
+  }
+
+  private void logInAs(Account who, boolean insideMulti) {
+    if (insideMulti) {
+      queuedLogIn = () -> become(who);
+    } else {
+      become(who);
+    }
   }
 
   private Optional<Problem> refusalOfNobody(String name, ParsedRequest request) {
@@ -251,40 +323,39 @@ public final class ClientAccess {
         "NOPERM User " + userName() + " has no permissions to run the '" + command + "' command");
   }
 
-  private ParsedRequest narrowed(ParsedRequest request) {
+  private ScreenedRequest narrowed(ParsedRequest request) {
     switch (request) {
       case Call.Local(SessionRequest.Ask ask) when ask == SessionRequest.Ask.USER -> {
-        return new Call.Local(new RespReply.Bulk(Bytes.wrap(userName().getBytes(ISO_8859_1))));
+        return unedited(
+            new Call.Local(new RespReply.Bulk(Bytes.wrap(userName().getBytes(ISO_8859_1)))));
       }
       case Call.Keyspace(Command command, Glob match) when !account.permissions().readsAll() -> {
         Glob visible = match.within(account.permissions().readable());
         if (!(command instanceof Command.Scan(long cursor, int count, var prefix))) {
-          return new Call.Keyspace(command, visible);
+          return unedited(new Call.Keyspace(command, visible));
         }
         var scan =
             new Call.Keyspace(
                 new Command.Scan(control.cursors().reveal(cursor), count, ifReadable(prefix)),
                 visible);
-        edits.add(new Edit(scan, this::withHiddenCursor));
-        return scan;
+        return edited(scan, this::withHiddenCursor);
       }
       case Call.AllKeys(Command.Scan first, Glob match) when !account.permissions().readsAll() -> {
-        return new Call.AllKeys(
-            new Command.Scan(0, first.count(), ifReadable(first.prefix())),
-            match.within(account.permissions().readable()));
+        return unedited(
+            new Call.AllKeys(
+                new Command.Scan(0, first.count(), ifReadable(first.prefix())),
+                match.within(account.permissions().readable())));
       }
-      case Call.Concurrent(Command command) ->
-          TransactionReplies.editOf(command, account.permissions(), table)
-              .ifPresent(edit -> edits.add(new Edit(request, edit)));
-      case Call.Control.EXEC, Call.Control.DISCARD -> {
-        if (loggedInAtExec != null && request == Call.Control.EXEC) {
-          become(loggedInAtExec);
-        }
-        loggedInAtExec = null;
+      case Call.Concurrent(Command command) -> {
+        return edited(
+            request,
+            TransactionReplies.editOf(command, account.permissions(), table)
+                .orElse(UnaryOperator.identity()));
       }
-      default -> {}
+      default -> {
+        return unedited(request);
+      }
     }
-    return request;
   }
 
   /**

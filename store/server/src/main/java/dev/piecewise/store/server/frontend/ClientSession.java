@@ -73,11 +73,11 @@ final class ClientSession implements ReplyWriter.Dialogue {
   }
 
   /** Completes with the reply, once all that it needs has been found out. */
-  CompletableFuture<RespReply> prepare(ParsedRequest.Report report) {
+  CompletableFuture<RespReply> prepare(ParsedRequest.Report report, long arrivedMillis) {
     if (report.request() instanceof AclRequest request) {
       return clientRegistry
           .accessControl()
-          .answer(request, InputAge.overdueAfter(ANSWER_MILLIS, channel));
+          .answer(request, InputAge.overdueAfter(ANSWER_MILLIS, arrivedMillis, channel));
     }
     boolean counts =
         report.request() instanceof SessionRequest.Info(List<String> sections)

@@ -3,9 +3,10 @@ package dev.piecewise.store.server.frontend;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.coordinator.ClientShare;
-import dev.piecewise.store.server.acl.ClientAccess;
+import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.resp.ReplyWriter;
@@ -143,7 +144,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (unparsedInput.isEmpty() && mayParse()) {
       parse(in, InputAge.ofLatestRead(channel));
-    } else if (!saidGoodbye) {
+    }
+    if (in.isReadable() && !saidGoodbye) {
       unparsedInput.add(in, InputAge.ofLatestRead(channel));
     }
     reportMemory();
@@ -151,7 +153,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean mayParse() {
-    return !saidGoodbye && !resting && !requestBacklog.isFull() && !awaitsWideRequest();
+    return takesRequests() && !resting && !requestBacklog.isFull() && !awaitsWideRequest();
+  }
+
+  /** Unlike the limits, this holds in the middle of a read too. */
+  private boolean takesRequests() {
+    return !saidGoodbye && !requestBacklog.endsInBarrier();
   }
 
   /**
@@ -217,8 +224,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       UnparsedInput.Chunk chunk = unparsedInput.take();
-      bytes += chunk.bytes().readableBytes();
+      int from = chunk.bytes().readerIndex();
       parse(chunk.bytes(), chunk.since());
+      bytes += chunk.bytes().readerIndex() - from;
+      unparsedInput.putBack(chunk);
       reportMemory();
     }
     if (requestBacklog.hasRefusedEnough() && requestBacklog.takeNeedToRest()) {
@@ -230,29 +239,24 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     // A client that does not read is held back by its connection, and not given more to read.
     requestBacklog.limitTo(channel.isWritable() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
-    for (RespRequest respRequest; !saidGoodbye && (respRequest = nextToParse(in)) != null; ) {
+    for (RespRequest respRequest; takesRequests() && (respRequest = nextToParse(in)) != null; ) {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
-          ParsedRequest parsedRequest =
-              clientSession
-                  .access()
-                  .screen(words, shared.commands().parse(words), requestBacklog.isInsideMulti());
+          ScreenedRequest screened = screen(words, shared.commands().parse(words));
           if (requestBacklog.isShedding()
-              && parsedRequest instanceof Call call
+              && screened.request() instanceof Call call
               && call.mayOverlap()) {
             requestBacklog.refuse(Refusal.of(call));
             noteRefusals(words, Refusal.of(call), 1);
           } else {
-            add(words, parsedRequest, RequestReader.weight(words));
+            add(words, screened, RequestReader.weight(words));
           }
         }
         case RespRequest.Oversized(Bytes name, String reason) ->
-            add(List.of(name), CommandTable.refuse(name, RespReply.error(reason)), PROBLEM_BYTES);
+            addUnreadable(List.of(name), CommandTable.refuse(name, RespReply.error(reason)));
         case RespRequest.Malformed(String reason) ->
-            add(
-                List.of(),
-                new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)),
-                PROBLEM_BYTES);
+            addUnreadable(
+                List.of(), new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)));
       }
     }
   }
@@ -312,10 +316,18 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void add(List<Bytes> words, ParsedRequest request, long bytes) {
-    clientSession.requests().received(words, request);
-    requestBacklog.add(request, bytes);
-    saidGoodbye = request instanceof ParsedRequest.Goodbye;
+  private ScreenedRequest screen(List<Bytes> words, ParsedRequest request) {
+    return clientSession.access().screen(words, request, requestBacklog.isInsideMulti());
+  }
+
+  private void addUnreadable(List<Bytes> words, ParsedRequest refusal) {
+    add(words, screen(words, refusal), PROBLEM_BYTES);
+  }
+
+  private void add(List<Bytes> words, ScreenedRequest screened, long bytes) {
+    clientSession.requests().received(words, screened.request());
+    requestBacklog.add(screened, bytes);
+    saidGoodbye = screened.request() instanceof ParsedRequest.Goodbye;
   }
 
   private void deliver(List<SocketProtocol.Output> outputs) {
@@ -380,16 +392,19 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void takeOwnTurn() {
-    ParsedRequest request = requestBacklog.socketsTurn();
+    RequestBacklog.Entry oldest = requestBacklog.oldest();
+    ParsedRequest request = oldest == null ? null : oldest.request;
+    if (request instanceof Call) {
+      return;
+    }
     if (request instanceof ParsedRequest.Goodbye(RespReply respReply)) {
       answerItself(respReply);
+    } else if (oldest != null && clientSession.access().isRevoked(oldest.screened)) {
+      answerWhenReady(CompletableFuture.completedFuture(ErrorReplies.REFUSED));
     } else if (request instanceof ParsedRequest.Report report) {
-      answeringItself = true;
-      var _ =
-          clientSession.prepare(report).thenAcceptAsync(this::answerItself, channel.eventLoop());
+      answerWhenReady(clientSession.prepare(report, oldest.arrivedMillis));
     } else if (request instanceof ParsedRequest.Admin question) {
-      answeringItself = true;
-      var _ = ask(question).thenAcceptAsync(this::answerItself, channel.eventLoop());
+      answerWhenReady(ask(question));
     } else if ((saidGoodbye || (inputEnded && unparsedInput.isEmpty()))
         && requestBacklog.isEmpty()) {
       answeringItself = true;
@@ -445,6 +460,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return RespReply.error(String.valueOf(cause.getMessage()));
   }
 
+  private void answerWhenReady(CompletableFuture<RespReply> reply) {
+    answeringItself = true;
+    var _ = reply.thenAcceptAsync(this::answerItself, channel.eventLoop());
+  }
+
   private void answerItself(RespReply respReply) {
     answeringItself = false;
     ByteBuf out = channel.alloc().ioBuffer();
@@ -453,15 +473,17 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void answer(RespReply given, ByteBuf out) {
+    RequestBacklog.Entry oldest = requestBacklog.oldest();
     RespReply respReply =
         shared.mayServe().getAsBoolean() && shared.holdsLease().getAsBoolean()
             ? given
-            : UnconfirmedReplies.inPlaceOf(given, requestBacklog.oldest());
-    ClientAccess access = clientSession.access();
-    RespReply shown =
-        access.editsAReply() ? access.shown(requestBacklog.oldest(), respReply) : respReply;
-    clientSession.requests().answered(respReply);
+            : UnconfirmedReplies.inPlaceOf(given, oldest.request);
+    RespReply shown = clientSession.access().shown(oldest.screened, respReply);
+    clientSession.requests().answered(shown);
     List<Refusal> refusals = requestBacklog.answered(respReply);
+    if (requestBacklog.isEmpty() && !requestBacklog.isInsideMulti()) {
+      clientSession.access().noteIdle();
+    }
     writer.write(shown, out);
     if (!refusals.isEmpty()) {
       out.writeBytes(Refusal.linesOf(refusals));

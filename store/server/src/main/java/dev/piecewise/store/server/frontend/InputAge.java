@@ -63,16 +63,16 @@ final class InputAge extends ChannelDuplexHandler {
   }
 
   /**
-   * Tells any thread whether the latest input is from before a pause, or so much time has passed
-   * since this call.
+   * Tells any thread whether a request arrived before a pause, or so much time has passed since
+   * this call.
    */
-  static BooleanSupplier overdueAfter(long millis, Channel channel) {
+  static BooleanSupplier overdueAfter(long millis, long arrivedMillis, Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
     if (age == null) {
       return () -> false;
     }
     long deadlineMillis = age.pauses.nowMillis() + millis;
-    boolean satOutAPause = age.arrivedMillis < age.pauses.pausedUntilMillis();
+    boolean satOutAPause = arrivedMillis < age.pauses.pausedUntilMillis();
     return () -> satOutAPause || age.pauses.nowMillis() > deadlineMillis;
   }
 

@@ -2,6 +2,9 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.acl.ClientAccess;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import io.netty.channel.Channel;
@@ -9,35 +12,50 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Runs a connection, and tells its socket how much it holds. The socket could not ask, since it has
- * nothing to do while the oldest call has no answer. It also tells the connection of a pause, ahead
- * of whichever input comes first after it.
+ * nothing to do while the oldest call has no answer. It also tells the connection which calls may
+ * no longer begin, ahead of whichever input comes first after a pause or a revocation.
  */
 final class MeteredConnection implements Machine<Object> {
   private final Connection connection;
   private final Channel channel;
   private final PauseDetector pauses;
   private final BooleanSupplier canServe;
+  private final ClientAccess access;
+  private final Ref<Store.Departure> coordinator;
   private long reportedBytes;
-  private long pausedUntilMillis = PauseDetector.NO_PAUSE;
+  private long expiredUntilMillis = PauseDetector.NO_PAUSE;
+  private int revocations;
 
   MeteredConnection(
-      Connection connection, Channel channel, PauseDetector pauses, BooleanSupplier canServe) {
+      Connection connection,
+      Channel channel,
+      PauseDetector pauses,
+      BooleanSupplier canServe,
+      ClientAccess access,
+      Ref<Store.Departure> coordinator) {
     this.canServe = canServe;
     this.pauses = pauses;
     this.connection = connection;
     this.channel = channel;
+    this.access = access;
+    this.coordinator = coordinator;
   }
 
   @Override
   public void receive(Object message, Context context) {
-    long latestMillis = pauses.pausedUntilMillis();
-    if (latestMillis != pausedUntilMillis) {
-      pausedUntilMillis = latestMillis;
-      connection.receive(new SocketProtocol.Paused(latestMillis), context);
-    }
+    long untilMillis = pauses.pausedUntilMillis();
     if (message instanceof SocketProtocol.Calls calls && !canServe.getAsBoolean()) {
       // A node that cannot serve refuses them at once, as it does those from before a pause.
-      long untilMillis = Math.max(pausedUntilMillis, calls.arrivedMillis() + 1);
+      untilMillis = Math.max(untilMillis, calls.arrivedMillis() + 1);
+    }
+    if (revocations != access.revocations()) {
+      revocations = access.revocations();
+      untilMillis = Math.max(untilMillis, pauses.nowMillis() + 1);
+      // Nor may those begin that wait in the coordinator's queues.
+      context.send(coordinator, new Store.Departure(context.self(Store.CLIENT)));
+    }
+    if (untilMillis > expiredUntilMillis) {
+      expiredUntilMillis = untilMillis;
       connection.receive(new SocketProtocol.Paused(untilMillis), context);
     }
     connection.receive(message, context);

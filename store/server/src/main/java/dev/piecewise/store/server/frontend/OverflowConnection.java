@@ -64,7 +64,7 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
     while (!decided && bytes.isReadable()) {
       ParsedRequest request =
           new RequestReader().next(bytes) instanceof RespRequest.Words(List<Bytes> words)
-              ? access.screen(words, shared.commands().parse(words), false)
+              ? access.screen(words, shared.commands().parse(words), false).request()
               : null;
       Optional<String> proof =
           !proved && request instanceof ParsedRequest.Admin question

@@ -1,7 +1,9 @@
 package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Require;
 import dev.piecewise.store.coordinator.ClientShare;
+import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
@@ -15,7 +17,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** One client's requests from when they are read until they are answered, and what they weigh. */
+/**
+ * One client's requests from when they are parsed until they are answered, in one queue, and what
+ * they weigh. All are calls for the connection, except that the last may be for the socket itself.
+ */
 final class RequestBacklog {
   /** Parsing pauses at any of these limits, so one read may overshoot it. */
   private static final int MAX_REQUESTS = 2_048;
@@ -35,25 +40,32 @@ final class RequestBacklog {
 
   private static final int WIDE_KEYS = 32;
 
-  private static final class Entry {
+  /** All that is kept of a request. It ends with the request's reply. */
+  static final class Entry {
+    final ScreenedRequest screened;
     final ParsedRequest request;
-    final long bytes;
     final long arrivedMillis;
+    private final long bytes;
 
     /** The replies to the requests that came straight after it, and were refused. */
-    List<Refusal> refusalsAfter = List.of();
+    private List<Refusal> refusalsAfter = List.of();
 
-    Entry(ParsedRequest request, long bytes, long arrivedMillis) {
+    private Entry(ScreenedRequest screened, ParsedRequest request, long bytes, long arrivedMillis) {
+      this.screened = screened;
       this.arrivedMillis = arrivedMillis;
       this.request = request;
       this.bytes = bytes;
     }
   }
 
-  private final ArrayDeque<Entry> withConnection = new ArrayDeque<>();
-  private final ArrayDeque<Entry> withSocket = new ArrayDeque<>();
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  /** The newest calls, which the connection has yet to be given. */
+  private final List<Call> untaken = new ArrayList<>();
+
   private long bytes;
   private long arrivedMillis;
+  private long untakenSinceMillis;
   private int wideRequests;
 
   /** Of requests that are answered, but that the connection keeps for an EXEC. */
@@ -90,7 +102,7 @@ final class RequestBacklog {
   void refuse(Refusal refusal) {
     refusals++;
     refusedSinceRest++;
-    Entry last = (withSocket.isEmpty() ? withConnection : withSocket).getLast();
+    Entry last = entries.getLast();
     if (last.refusalsAfter.isEmpty()) {
       last.refusalsAfter = new ArrayList<>();
     }
@@ -113,12 +125,18 @@ final class RequestBacklog {
     arrivedMillis = millis;
   }
 
-  void add(ParsedRequest parsed, long weight) {
+  void add(ScreenedRequest screened, long weight) {
+    Require.that(!endsInBarrier(), "nothing is parsed behind a barrier");
+    ParsedRequest parsed = screened.request();
     ParsedRequest request =
         insideMulti && parsed instanceof ParsedRequest.Report report
             ? report.insideMulti()
             : parsed;
-    withSocket.add(new Entry(request, weight, arrivedMillis));
+    entries.add(new Entry(screened, request, weight, arrivedMillis));
+    if (request instanceof Call call) {
+      untakenSinceMillis = untaken.isEmpty() ? arrivedMillis : untakenSinceMillis;
+      untaken.add(call);
+    }
     bytes += weight;
     wideRequests += isWide(request) ? 1 : 0;
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
@@ -126,28 +144,28 @@ final class RequestBacklog {
     }
   }
 
-  /** The calls to pass on now: those before the first request that is for the socket itself. */
-  Optional<SocketProtocol.Calls> takeCalls() {
-    if (withSocket.isEmpty() || !(withSocket.getFirst().request instanceof Call)) {
-      return Optional.empty();
-    }
-    long oldestMillis = withSocket.getFirst().arrivedMillis;
-    var calls = new ArrayList<Call>(withSocket.size());
-    while (!withSocket.isEmpty() && withSocket.getFirst().request instanceof Call call) {
-      calls.add(call);
-      withConnection.add(withSocket.removeFirst());
-    }
-    return Optional.of(new SocketProtocol.Calls(List.copyOf(calls), oldestMillis));
+  /**
+   * Whether the last request has to be answered before the next is parsed, since it may change the
+   * users or the login by which that one is judged.
+   */
+  boolean endsInBarrier() {
+    Entry last = entries.peekLast();
+    return last != null && (!(last.request instanceof Call) || last.screened.mayLogIn());
   }
 
-  /** The oldest request if the connection is not the one to answer it, or else null. */
-  ParsedRequest socketsTurn() {
-    return withConnection.isEmpty() && !withSocket.isEmpty() ? withSocket.getFirst().request : null;
+  /** The calls to pass on now. */
+  Optional<SocketProtocol.Calls> takeCalls() {
+    if (untaken.isEmpty()) {
+      return Optional.empty();
+    }
+    var calls = new SocketProtocol.Calls(List.copyOf(untaken), untakenSinceMillis);
+    untaken.clear();
+    return Optional.of(calls);
   }
 
   /** Notes the reply to the oldest request, and returns the refusals that must follow it. */
   List<Refusal> answered(RespReply respReply) {
-    Entry entry = (withConnection.isEmpty() ? withSocket : withConnection).removeFirst();
+    Entry entry = entries.removeFirst();
     bytes -= entry.bytes;
     wideRequests -= isWide(entry.request) ? 1 : 0;
     refusals -= entry.refusalsAfter.size();
@@ -163,6 +181,12 @@ final class RequestBacklog {
       keptBytes = 0;
       watched.clear();
     }
+    Require.that(
+        !isEmpty() || (bytes == 0 && wideRequests == 0 && refusals == 0 && untaken.isEmpty()),
+        "nothing of a request outlives its reply");
+    Require.that(
+        !isEmpty() || insideMulti || !respReply.equals(RespReply.QUEUED),
+        "the socket and its connection agree on where MULTI ends");
     return entry.refusalsAfter;
   }
 
@@ -183,9 +207,9 @@ final class RequestBacklog {
     return insideMulti;
   }
 
-  /** The request that the next reply is for. */
-  ParsedRequest oldest() {
-    return (withConnection.isEmpty() ? withSocket : withConnection).getFirst().request;
+  /** The request that the next reply is for, or null. */
+  Entry oldest() {
+    return entries.peekFirst();
   }
 
   boolean hasWideRequest() {
@@ -193,7 +217,7 @@ final class RequestBacklog {
   }
 
   boolean isEmpty() {
-    return withConnection.isEmpty() && withSocket.isEmpty();
+    return entries.isEmpty();
   }
 
   boolean isFull() {
@@ -205,7 +229,7 @@ final class RequestBacklog {
   }
 
   private int size() {
-    return withConnection.size() + withSocket.size();
+    return entries.size();
   }
 
   long heldBytes() {

@@ -178,7 +178,9 @@ public final class RespServer implements AutoCloseable {
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD),
                     client,
                     pauses,
-                    () -> monitor.outage().isEmpty() && shared.holdsLease().getAsBoolean()),
+                    () -> monitor.outage().isEmpty() && shared.holdsLease().getAsBoolean(),
+                    clientSession.access(),
+                    coordinator.as(Store.DEPARTURES)),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
     Ref<Store.Reply> asker = connection.as(Store.CLIENT);

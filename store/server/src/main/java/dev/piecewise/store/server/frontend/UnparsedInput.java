@@ -32,8 +32,16 @@ final class UnparsedInput {
   /** The oldest. */
   Chunk take() {
     Chunk chunk = chunks.removeFirst();
-    heldBytes -= chunk.bytes().readableBytes() + CHUNK_OVERHEAD_BYTES;
+    heldBytes -= chunk.bytes().capacity() + CHUNK_OVERHEAD_BYTES;
     return chunk;
+  }
+
+  /** Keeps what is left of the chunk that was taken last. */
+  void putBack(Chunk chunk) {
+    if (chunk.bytes().isReadable()) {
+      chunks.addFirst(chunk);
+      heldBytes += chunk.bytes().capacity() + CHUNK_OVERHEAD_BYTES;
+    }
   }
 
   long heldBytes() {

@@ -195,11 +195,13 @@ class ClientAccessTest {
     setUser("team on >pw ~ours:* +@all");
     ClientAccess client = as("team");
     setUser("team ~more:* >next");
-    assertThat(client.screen(words("ping"), table.parse(words("ping")), true))
+    assertThat(client.screen(words("ping"), table.parse(words("ping")), true).request())
         .isInstanceOf(Call.Local.class);
     setUser("team resetkeys ~more:*");
-    assertThat(client.screen(words("exec"), Call.Control.EXEC, true))
-        .isInstanceOf(ParsedRequest.Goodbye.class);
+    ScreenedRequest exec = client.screen(words("exec"), Call.Control.EXEC, true);
+    assertThat(exec.request()).isEqualTo(Call.Control.DISCARD);
+    assertThat(((RespReply.Problem) client.shown(exec, RespReply.OK)).text())
+        .startsWith("EXECABORT");
   }
 
   @Test
@@ -237,9 +239,9 @@ class ClientAccessTest {
 
   private RespReply shownTo(String user, String command, RespReply reply) {
     ClientAccess client = as(user);
-    ParsedRequest request = send(client, command);
-    assertThat(errorOf(request)).isEmpty();
-    return client.editsAReply() ? client.shown(request, reply) : reply;
+    ScreenedRequest screened = client.screen(words(command), table.parse(words(command)), false);
+    assertThat(errorOf(screened.request())).isEmpty();
+    return client.shown(screened, reply);
   }
 
   @Test
@@ -321,7 +323,7 @@ class ClientAccessTest {
   }
 
   private ParsedRequest send(ClientAccess client, String command) {
-    return client.screen(words(command), table.parse(words(command)), false);
+    return client.screen(words(command), table.parse(words(command)), false).request();
   }
 
   private static List<Bytes> words(String command) {

@@ -36,7 +36,6 @@ class UnconfirmedRepliesTest {
     "KEYS *, old, -REFUSED",
     "DBSIZE, 1, -REFUSED",
     "TXN.STATUS id, COMMITTED, -TRYAGAIN",
-    "SET k v, QUEUED, +QUEUED",
     "MULTI, OK, +OK",
     "ECHO a, a, +a"
   })
