@@ -82,13 +82,19 @@ public record ClusterSnapshot(
   public static ClusterSnapshot of(ClusterConfig given, Duration patience) {
     Map<Integer, NodeReport> reports = new ConcurrentSkipListMap<>();
     Optional.ofNullable(given.connectivity().tls()).ifPresent(it -> Exit.onBadInput(it::forClient));
-    askAll(given, idsFrom(0, given), patience, reports);
+    askAll(given, given.ids(), patience, reports);
     var foreign = new ArrayList<>(dropForeign(given, reports));
     TopologyReport topologyReport = latestAtlas(given, patience, reports);
-    int known = given.nodes().size();
-    ClusterConfig config = given.joinedBy(topologyReport.config());
+    // A description can be mistaken about a removal, so it counts only for want of a topology.
+    boolean anyKnows = reports.values().stream().anyMatch(it -> it.epoch() >= 0);
+    ClusterConfig config =
+        given
+            .joinedBy(topologyReport.config())
+            .withMembers(anyKnows ? topologyReport.members() : List.of());
     reports.keySet().removeIf(id -> config.node(id).removed());
-    askAll(config, idsFrom(known, config), patience, reports);
+    var unasked = new ArrayList<>(config.ids());
+    unasked.removeAll(given.ids());
+    askAll(config, unasked, patience, reports);
     foreign.addAll(dropForeign(given, reports));
     return new ClusterSnapshot(config, topologyReport, reports, List.of(), foreign);
   }
@@ -175,10 +181,6 @@ public record ClusterSnapshot(
       reports.remove(report.id());
     }
     return TopologyReport.founding(config);
-  }
-
-  private static List<Integer> idsFrom(int first, ClusterConfig config) {
-    return config.ids().stream().filter(id -> id >= first).toList();
   }
 
   /** A stranger at a node's address counts as silence. */

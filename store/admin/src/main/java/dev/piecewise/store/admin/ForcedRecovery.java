@@ -372,11 +372,11 @@ final class ForcedRecovery {
     }
   }
 
-  /** The topology may name nodes that the survey did not know of. */
+  /** The topology may name nodes that the survey did not know of, or took for removed. */
   private void requireAccountedFor(RecoveryState newest) {
     for (GroupHosts group : newest.groups()) {
       for (int node : group.hosts()) {
-        if (node >= cluster.config().nodes().size()) {
+        if (!states.containsKey(node) && !lost.contains(node) && !newest.removed().contains(node)) {
           throw new Exit(
               Exit.INCONCLUSIVE, "the topology has node " + node + " too. Run recover again.");
         }

@@ -180,7 +180,12 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   /** Starts one node on whatever its folder holds, and returns once it answers. */
   public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
-      if (config.node(id).removed() || !launch(List.of(id))) {
+      LocalCluster cluster = this;
+      if (config.node(id).removed() && !survey().config().node(id).removed()) {
+        cluster = new LocalCluster(folder, in(folder).config.withMembers(List.of(id)), tenure);
+        Folders.writeConfig(folder.configFile(), cluster.config);
+      }
+      if (cluster.config.node(id).removed() || !cluster.launch(List.of(id))) {
         throw new Exit(Exit.BAD_INPUT, "node " + id + " has been removed from the cluster.");
       }
     }
@@ -294,11 +299,28 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     await(CATCH_UP_LIMIT, Status::allHealthy);
   }
 
-  /**
-   * Sees to it that these nodes answer. If one cannot start, stops those that it started. Returns
-   * false if one stopped at once because it had been removed.
-   */
+  /** Sees to it that these nodes answer. Returns false if one stopped since it has been removed. */
   private boolean launch(List<Integer> ids) throws IOException, InterruptedException {
+    List<Integer> stopped = startAndAwait(ids);
+    for (int id : stopped) {
+      // A node exits with 0 on SIGTERM too, so only the topology can tell.
+      if (await(ELECTION_LIMIT, status -> status.nodes().stream().noneMatch(it -> it.id() == id))
+          .isEmpty()) {
+        throw new Exit(
+            Exit.FAILED,
+            "%s stopped during the start: see %s, and run up again."
+                .formatted(Diagnosis.name(stopped), folder.log(id)));
+      }
+      markRemoved(id);
+    }
+    return stopped.isEmpty();
+  }
+
+  /**
+   * Waits until each of these nodes answers or has exited with 0, and returns the latter. If one
+   * cannot start, stops those that it started.
+   */
+  private List<Integer> startAndAwait(List<Integer> ids) throws IOException, InterruptedException {
     Map<Integer, Process> spawned = new HashMap<>();
     Instant deadline = Instant.now().plus(paced(START_LIMIT));
     boolean launched = false;
@@ -311,7 +333,6 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
       while (!silent.isEmpty()) {
         for (int id : silent) {
           if (!keepStarting(id, heap, spawned)) {
-            markRemoved(id);
             wanted.remove(Integer.valueOf(id));
           }
         }
@@ -323,7 +344,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
         silent = silentAmong(wanted);
       }
       launched = true;
-      return wanted.equals(ids);
+      return ids.stream().filter(id -> !wanted.contains(id)).toList();
     } finally {
       if (!launched) {
         spawned.values().forEach(Process::destroyForcibly);
@@ -360,7 +381,7 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
 
   /**
    * A process that is not ours may be starting, paused or dying, so it is left to show which.
-   * Returns false if ours has ended with success, as only a removed node's does.
+   * Returns false if ours has exited with 0.
    */
   private boolean keepStarting(int id, Heap heap, Map<Integer, Process> spawned)
       throws IOException {

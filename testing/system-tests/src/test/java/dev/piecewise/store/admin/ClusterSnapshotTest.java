@@ -225,7 +225,7 @@ class ClusterSnapshotTest {
         new TopologyReport.Shard(0, 0, 16383, List.of(0, 1, 2), !children.isEmpty(), false, 0);
     var topologyReport =
         new TopologyReport(
-            0, config, List.of(), List.of(0, 1, 2), List.of(shard), children, guests);
+            0, config, config.ids(), List.of(), List.of(0, 1, 2), List.of(shard), children, guests);
     return new ClusterSnapshot(
         config,
         topologyReport,

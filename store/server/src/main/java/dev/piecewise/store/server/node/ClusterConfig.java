@@ -272,6 +272,31 @@ public record ClusterConfig(
     return withNodes(marked);
   }
 
+  /**
+   * With none of these nodes marked as removed, except one whose address another node has taken.
+   */
+  public ClusterConfig withMembers(List<Integer> members) {
+    var unmarked = new ArrayList<>(nodes);
+    for (int id : members) {
+      Member it = node(id);
+      if (it.removed()
+          && unmarked.stream()
+              .noneMatch(other -> !other.removed() && other.peer().equals(it.peer()))) {
+        unmarked.set(
+            id,
+            new Member(
+                it.client(),
+                it.peer(),
+                it.coordinatorOnly(),
+                it.joined(),
+                false,
+                it.http(),
+                it.zone()));
+      }
+    }
+    return withNodes(unmarked);
+  }
+
   /** With the nodes that only another description of this cluster has, and with its removals. */
   public ClusterConfig joinedBy(ClusterConfig other) {
     return withNodesApart(

@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -12,11 +14,14 @@ import java.util.Set;
  * A node's chart as operators see it, in reply to {@code PIECEWISE CHART}.
  *
  * @param config every node that has joined, with the address that it last gave
+ * @param members the nodes that the topology has not removed, whatever any description says; none
+ *     from release 0.1.0
  * @param directory the nodes of the directory's replicas
  */
 public record TopologyReport(
     long epoch,
     ClusterConfig config,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> members,
     List<Integer> drained,
     List<Integer> directory,
     List<Shard> shards,
@@ -80,6 +85,7 @@ public record TopologyReport(
     return new TopologyReport(
         topology.epoch(),
         config.updatedBy(topology),
+        topology.remaining(topology.members().stream().map(ClusterMember::id).toList()),
         topology.members().stream()
             .filter(clusterMember -> clusterMember.role() == ClusterMember.Role.DRAINED)
             .map(ClusterMember::id)
