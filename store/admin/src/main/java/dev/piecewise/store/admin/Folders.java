@@ -7,6 +7,7 @@ import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,11 +29,19 @@ public final class Folders {
     dev.piecewise.runtime.disk.DurableFiles.erase(folder);
   }
 
-  static ClusterConfig readConfig(Path file) {
+  static String textOf(Path file) {
     try {
-      return Json.read(Files.readString(file).replaceFirst("^\\uFEFF", ""), ClusterConfig.class);
+      return Files.readString(file).replace("\uFEFF", "");
+    } catch (CharacterCodingException _) {
+      throw new Exit(Exit.BAD_INPUT, file + " is not text in UTF-8.");
     } catch (IOException _) {
       throw new Exit(Exit.BAD_INPUT, "cannot read " + file + ".");
+    }
+  }
+
+  static ClusterConfig readConfig(Path file) {
+    try {
+      return Json.read(textOf(file), ClusterConfig.class);
     } catch (IllegalArgumentException failure) {
       throw new Exit(Exit.BAD_INPUT, file + " is not valid: " + failure.getMessage() + ".");
     }

@@ -3,12 +3,9 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +19,7 @@ final class HostList {
 
   static List<Member> read(Path file) {
     var members = new ArrayList<Member>();
-    List<String> lines = textOf(file).lines().toList();
+    List<String> lines = Folders.textOf(file).lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index).replaceFirst("#.*", "").strip();
       try {
@@ -38,21 +35,13 @@ final class HostList {
     return members;
   }
 
-  private static String textOf(Path file) {
-    try {
-      return Files.readString(file).replace("\uFEFF", "");
-    } catch (CharacterCodingException _) {
-      throw new Exit(Exit.BAD_INPUT, file + " is not text in UTF-8.");
-    } catch (IOException _) {
-      throw new Exit(Exit.BAD_INPUT, "cannot read " + file + ".");
-    }
-  }
-
   private static Member member(String line) {
     var words = new ArrayList<>(List.of(line.split("\\s+")));
     String host = words.removeFirst();
     boolean coordinatorOnly = words.remove(NO_SHARDS);
-    if (words.size() > 1 || !host.matches("([\\w.-]+|\\[[\\w:.%]+])(:\\d+)?")) {
+    // Such a word would pass for a zone.
+    boolean misspelt = words.stream().anyMatch(it -> it.matches("(?i)no.?shards?"));
+    if (words.size() > 1 || misspelt || !host.matches("([\\w.-]+|\\[[\\w:.%]+])(:\\d+)?")) {
       throw new IllegalArgumentException("write HOST[:PORT] [ZONE] [" + NO_SHARDS + "]");
     }
     Address client = host.matches(".*:\\d+") ? Address.parse(host) : new Address(host, CLIENT_PORT);

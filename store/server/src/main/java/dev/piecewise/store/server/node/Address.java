@@ -21,12 +21,14 @@ public record Address(String host, int port) {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  public static Address parse(String text) {
+  public static Address parse(String given) {
+    String text = given.strip();
     if (!text.matches(".+:\\d{1,5}")) {
       throw new IllegalArgumentException("'" + text + "' is not HOST:PORT");
     }
     int colon = text.lastIndexOf(':');
-    return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+    return new Address(
+        text.substring(0, colon).strip(), Integer.parseInt(text.substring(colon + 1)));
   }
 
   public InetSocketAddress resolve() {

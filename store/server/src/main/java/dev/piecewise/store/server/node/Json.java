@@ -1,10 +1,12 @@
 package dev.piecewise.store.server.node;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.UncheckedIOException;
@@ -14,6 +16,8 @@ public final class Json {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private Json() {}
@@ -54,8 +58,17 @@ public final class Json {
       throw new IllegalArgumentException(
           inOneLine("there is no field \"" + failure.getPropertyName() + '"'), failure);
     } catch (JsonProcessingException failure) {
-      throw new IllegalArgumentException(inOneLine(failure.getOriginalMessage()), failure);
+      throw new IllegalArgumentException(inOneLine(complaintOf(failure)), failure);
     }
+  }
+
+  private static String complaintOf(JsonProcessingException failure) {
+    return failure instanceof InvalidFormatException wrong
+            && wrong.getValue() instanceof Double
+            && !wrong.getPath().isEmpty()
+        ? "write \"%s\" as a whole number, with no point or exponent"
+            .formatted(wrong.getPath().getLast().getFieldName())
+        : failure.getOriginalMessage();
   }
 
   /** A complaint may quote the text. */
