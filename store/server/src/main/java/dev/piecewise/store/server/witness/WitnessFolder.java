@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -34,12 +36,16 @@ public record WitnessFolder(Path path, String founding) {
   private static final int MOST_LISTINGS = 8;
   private static final long MOST_BYTES = 256 << 20;
 
+  /** A record has the hash of every password. */
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   /**
    * Makes the folder if need be, and shows that a new cluster could claim it. All founders may do
    * so at the same time.
    */
   public static void prepare(Path path) throws IOException {
-    DurableFiles.create(path);
+    DurableFiles.occupy(path);
     requireNone(path, namesIn(path));
     Path probe = path.resolve("probe." + UUID.randomUUID());
     Files.write(probe, new byte[1], CREATE_NEW, WRITE, SYNC);
@@ -64,7 +70,7 @@ public record WitnessFolder(Path path, String founding) {
 
   /** Claims the folder as the next witness of a cluster that exists. It may be repeated. */
   public void reserve(long generation) throws IOException {
-    DurableFiles.create(path);
+    DurableFiles.occupy(path);
     Name first = firstOf(generation);
     if (!namesIn(path).equals(List.of(first)) || read(first).kind() != Kind.RESERVED) {
       claim(new WitnessFile(first, Kind.RESERVED, Bytes.EMPTY));
@@ -152,7 +158,7 @@ public record WitnessFolder(Path path, String founding) {
   private void put(WitnessFile file) throws IOException {
     Path draft = path.resolve(file.name() + "." + UUID.randomUUID() + DRAFT);
     try {
-      Files.write(draft, file.encode(), CREATE_NEW, WRITE, SYNC);
+      Files.write(Files.createFile(draft, OWNER_ONLY), file.encode(), WRITE, SYNC);
       Files.move(draft, fileOf(file.name()), ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
