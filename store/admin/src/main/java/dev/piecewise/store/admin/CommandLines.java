@@ -27,13 +27,7 @@ public final class CommandLines {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Durations::parse)
-        .setExecutionStrategy(
-            parsed -> {
-              // A root without a writer would later make one, and impose it on every verb.
-              CommandLine root = parsed.commandSpec().commandLine();
-              root.setOut(new WatchedOutput(root.getOut()));
-              return new CommandLine.RunLast().execute(parsed);
-            })
+        .setExecutionStrategy(CommandLines::run)
         .setParameterExceptionHandler(
             (mistake, arguments) -> {
               CommandLine verb = mistake.getCommandLine();
@@ -60,6 +54,19 @@ public final class CommandLines {
                 }
               };
             });
+  }
+
+  private static int run(CommandLine.ParseResult parsed) {
+    // A root without a writer would later make one, and impose it on every verb.
+    CommandLine root = parsed.commandSpec().commandLine();
+    root.setOut(new WatchedOutput(root.getOut()));
+    int code = new CommandLine.RunLast().execute(parsed);
+    try {
+      WatchedOutput.requireWritten(root.getOut());
+      return code;
+    } catch (Exit failure) {
+      return end(root, List.of(), code == Exit.HELD ? failure.code() : code, failure.getMessage());
+    }
   }
 
   /** For two ways of saying one thing, picocli prints its whole grammar, twice. */

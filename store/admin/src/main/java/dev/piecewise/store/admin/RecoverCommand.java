@@ -81,6 +81,12 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
+    // What is given up cannot be listed again, so no step follows a line that was not written.
+    Consumer<String> say =
+        line -> {
+          progress.println(line);
+          WatchedOutput.requireWritten(progress);
+        };
     var forced = new ArrayList<ForcedRecovery.Forced>();
     Instant deadline = Instant.now().plus(timeout);
     var atRisk = new ArrayList<Losses.Transaction>();
@@ -90,8 +96,7 @@ public final class RecoverCommand implements Callable<Integer> {
           @Override
           public void forcing(ForcedRecovery.Forced group) {
             forced.add(group);
-            progress.println(describe(group));
-            progress.flush();
+            say.accept(describe(group));
           }
 
           @Override
@@ -105,21 +110,16 @@ public final class RecoverCommand implements Callable<Integer> {
           @Override
           public void atRisk(Losses.Transaction transaction) {
             atRisk.add(transaction);
-            progress.println(transaction.sentence());
+            say.accept(transaction.sentence());
           }
 
           @Override
           public void unknown(Losses.Unknown writes) {
             unknown.add(writes);
-            writes.sentences().forEach(progress::println);
+            writes.sentences().forEach(say);
           }
         };
     ClusterSecret clusterSecret = target.secret();
-    Consumer<String> say =
-        line -> {
-          progress.println(line);
-          progress.flush();
-        };
     var survivors = new Survivors(cluster, clusterSecret);
     var generation = new GenerationChange(survivors, newWitness(cluster), say);
     var recovery = new ForcedRecovery(survivors, generation, lost, deadline, listener);
