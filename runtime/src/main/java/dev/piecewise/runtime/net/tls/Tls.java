@@ -9,6 +9,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -85,6 +88,14 @@ public final class Tls {
         log.warn("Keeping the earlier TLS files, since {}.", problem);
       }
     }
+  }
+
+  /** Among this node's chain and the authority that lasts longest, as they are in use. */
+  synchronized X509Certificate firstToExpire() {
+    Comparator<X509Certificate> byEnd = Comparator.comparing(X509Certificate::getNotAfter);
+    var needed = new ArrayList<>(files.get(1).certificates());
+    needed.add(Collections.max(files.getFirst().certificates(), byEnd));
+    return Collections.min(needed, byEnd);
   }
 
   /** It goes before every handler that reads or writes. */

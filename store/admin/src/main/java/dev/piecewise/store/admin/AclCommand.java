@@ -1,20 +1,14 @@
 package dev.piecewise.store.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
-import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.acl.AclReport;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;
-import java.io.PrintWriter;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -32,9 +26,6 @@ import picocli.CommandLine.Spec;
     },
     modelTransformer = AclCommand.RulesMayBeginWithADash.class)
 public final class AclCommand implements Callable<Integer> {
-  private static final Duration SILENCE = Duration.ofSeconds(5);
-  private static final Duration LIMIT = Duration.ofSeconds(60);
-
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions target;
 
@@ -42,6 +33,8 @@ public final class AclCommand implements Callable<Integer> {
       paramLabel = "WORD",
       description = "SETUSER, DELUSER, LIST or USERS, and what follows it.")
   private List<String> words = new ArrayList<>();
+
+  private boolean lacksWitness;
 
   static final class RulesMayBeginWithADash implements IModelTransformer {
     @Override
@@ -63,57 +56,40 @@ public final class AclCommand implements Callable<Integer> {
     ClusterSnapshot cluster = ClusterSnapshot.of(target.config());
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
-    } else if (!words.isEmpty()) {
-      print(ask(cluster, words), "");
-      return Exit.HELD;
     }
-    var lines = new LineNumberReader(new InputStreamReader(System.in, UTF_8));
-    for (String line; (line = lines.readLine()) != null; ) {
-      String command =
-          line.replace("\uFEFF", "")
-              .strip()
-              .replaceFirst("^(?i)acl\\s+", "")
-              .replaceFirst("^user\\s+(\\S+)", "SETUSER $1 reset");
-      if (!command.isEmpty() && !command.startsWith("#")) {
-        print(
-            ask(cluster, List.of(command.split("\\s+", -1))),
-            "in line " + lines.getLineNumber() + ": ");
-      }
+    var client = new AclClient(cluster, target.secret());
+    if (words.isEmpty()) {
+      runInput(client);
+    } else {
+      run(client, words.stream().map(AclLines::bytesOf).toList());
+    }
+    if (lacksWitness) {
+      throw new Exit(
+          Exit.INCONCLUSIVE,
+          "every change is in force, but recover may lose some until the witness is back: see"
+              + " status.");
     }
     return Exit.HELD;
   }
 
-  private Reply ask(ClusterSnapshot cluster, List<String> arguments) throws InterruptedException {
-    List<String> command = Stream.concat(Stream.of("ACL"), arguments.stream()).toList();
-    List<Integer> nodes = List.copyOf(cluster.reports().keySet());
-    ClusterConfig config = cluster.config();
-    Instant deadline = Instant.now().plus(LIMIT);
-    for (int turn = 0; Instant.now().isBefore(deadline); turn++, Thread.sleep(100)) {
-      Address node = config.node(nodes.get(turn % nodes.size())).client();
-      try (var client = Operators.connect(node, config.connectivity(), target.secret(), SILENCE)) {
-        Reply reply = client.call(command);
-        if (!reply.asksAgain()) {
-          return reply;
+  private void runInput(AclClient client) throws IOException, InterruptedException {
+    var lines = new LineNumberReader(new InputStreamReader(System.in, ISO_8859_1));
+    for (String next; (next = lines.readLine()) != null; ) {
+      String line = next;
+      try {
+        List<String> command = Exit.onBadInput(() -> AclLines.parse(line));
+        if (!command.isEmpty()) {
+          run(client, command);
         }
-      } catch (IOException _) {
-        // Another node may answer.
+      } catch (Exit exit) {
+        throw new Exit(exit.code(), "in line " + lines.getLineNumber() + ": " + exit.getMessage());
       }
     }
-    throw new Exit(
-        Exit.INCONCLUSIVE, "no outcome came in time. The change may yet be made: see status.");
   }
 
-  private void print(Reply reply, String place) {
-    PrintWriter out = spec.commandLine().getOut();
-    switch (reply) {
-      case Reply.Failure(String text) ->
-          throw new Exit(
-              Exit.BAD_INPUT, place + text.replaceFirst("^ERR ", "").replaceFirst("\\.?$", "."));
-      case Reply.Sequence(List<Reply> items) -> items.forEach(item -> print(item, place));
-      case Reply.Status(String text) -> out.println(text);
-      case Reply.Bulk(String text) -> out.println(text);
-      case Reply.Numeral(long count) -> out.println(count);
-      case Reply.Nil() -> {}
-    }
+  private void run(AclClient client, List<String> command) throws InterruptedException {
+    AclReport report = client.run(command);
+    lacksWitness |= report.state() == AclReport.State.UNWITNESSED;
+    report.lines().stream().map(AclLines::format).forEach(spec.commandLine().getOut()::println);
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,6 +43,8 @@ public final class BackupCommand implements Callable<Integer> {
       String folder, long keys, long ids, long bytes, String began, String ended, String cursor) {}
 
   private final AtomicReference<String> news = new AtomicReference<>("Waiting for every shard.");
+
+  private LoginSurvey logins;
 
   @Spec private CommandSpec spec;
 
@@ -85,6 +88,7 @@ public final class BackupCommand implements Callable<Integer> {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node answers, and a backup needs a serving cluster.");
     }
+    logins = new LoginSurvey(cluster, secret);
     try (var _ = new InterruptOnShutdown();
         var writer = occupy();
         var _ = new Progress(spec.commandLine().getErr(), () -> Optional.of(news.get()));
@@ -128,6 +132,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private BackupFolder tryToCopy(ClusterConfig config, BackupRouter router, BackupWriter writer)
       throws IOException, InterruptedException {
+    Optional<Boolean> neededLogins = logins.needsLogins();
     Instant began = Instant.now();
     List<Integer> firstSlots =
         router.topology().shards().stream().map(TopologyReport.Shard::first).toList();
@@ -146,6 +151,9 @@ public final class BackupCommand implements Callable<Integer> {
             done.firstSlots().size(),
             (int) config.retention().toSeconds(),
             done.cursor().text(config.identity()),
+            Stream.concat(neededLogins.stream(), logins.needsLogins().stream())
+                .reduce(Boolean::logicalOr)
+                .orElse(null),
             spool.merge()));
   }
 

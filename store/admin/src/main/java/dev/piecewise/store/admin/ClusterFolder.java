@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.server.node.BulkLoader;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.KeySource;
@@ -85,7 +86,27 @@ public record ClusterFolder(Path path, Optional<SecretFile> givenSecret) {
   }
 
   public SecretFile secretFile() {
-    return givenSecret.orElse(new SecretFile(path.resolve("secret")));
+    return givenSecret.orElse(drawnSecret());
+  }
+
+  private SecretFile drawnSecret() {
+    return new SecretFile(path.resolve("secret"));
+  }
+
+  /**
+   * For a cluster that is stopped. Draws a secret if there is none. Deletes a drawn one that the
+   * given one replaces, so that no later start goes back to it.
+   */
+  void settleSecret() throws IOException {
+    Path drawn = drawnSecret().path();
+    if (givenSecret.isEmpty() && Files.notExists(drawn)) {
+      drawnSecret().draw();
+    }
+    secretFile().read();
+    if (Files.exists(drawn) && Files.mismatch(drawn, secretFile().path()) >= 0) {
+      Files.delete(drawn);
+      DurableFiles.force(path);
+    }
   }
 
   Path pidFile(int node) {

@@ -45,6 +45,16 @@ final class ListenOptions {
     return own.listeningAt(bound.client(), bound.peer());
   }
 
+  /** For the restore of a cluster that needed logins: ends the verb unless this node will too. */
+  void requireLogins(Connectivity own, Member self) {
+    if (!own.secure() && (insecure || own.isOnlyOnLoopback(self))) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the backup's cluster needed logins, and this node would be open to all: give --secure,"
+              + " now and at each start.");
+    }
+  }
+
   /** Waits until the node has its addresses, and ends the verb unless it may listen there. */
   Connectivity approve(Connectivity own, Member self) throws InterruptedException {
     Provisioning.awaitOwnName(own.clientListenerOf(self));

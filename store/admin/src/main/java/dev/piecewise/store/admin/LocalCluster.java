@@ -103,17 +103,20 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
     }
   }
 
-  /** Draws one if there is none. No data depends on it, but nodes that are running do. */
+  private boolean isStopped() {
+    return ids().stream().noneMatch(id -> process(id).isPresent());
+  }
+
+  /** No data depends on the secret, but nodes that are running do. */
   private void provideSecret() throws IOException {
-    SecretFile file = folder.secretFile();
-    if (folder.givenSecret().isEmpty() && Files.notExists(file.path())) {
-      if (ids().stream().anyMatch(id -> process(id).isPresent())) {
-        throw new Exit(
-            Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
-      }
-      file.draw();
+    if (isStopped()) {
+      folder.settleSecret();
+    } else if (folder.givenSecret().isEmpty() && Files.notExists(folder.secretFile().path())) {
+      throw new Exit(
+          Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
+    } else {
+      Operators.requireSecret(survey(), folder.secretFile().read());
     }
-    file.read();
   }
 
   /**
@@ -180,6 +183,9 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   /** Starts one node on whatever its folder holds, and returns once it answers. */
   public void start(int id) throws IOException, InterruptedException {
     try (var _ = folder.lock()) {
+      if (folder.givenSecret().isPresent() && isStopped()) {
+        folder.settleSecret();
+      }
       LocalCluster cluster = this;
       if (config.node(id).removed() && !survey().config().node(id).removed()) {
         cluster = new LocalCluster(folder, in(folder).config.withMembers(List.of(id)), tenure);

@@ -33,7 +33,7 @@ public final class LocateCommand implements Runnable {
   @Override
   public void run() {
     int slot = Slots.of(KeyArgument.asGiven(key));
-    Status.Shard shard = target.status().ownerOf(slot);
+    Status.Shard shard = target.status(spec.commandLine().getErr()::println).ownerOf(slot);
     var location = new Location(slot, shard.id(), shard.leader());
     spec.commandLine().getOut().println(json ? Json.write(location) : location);
   }

@@ -4,6 +4,7 @@ import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.NameResolver;
 import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.runtime.net.tls.CertificateWatch;
 import dev.piecewise.store.admin.http.HttpEndpoints;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.backup.BackupFolder;
@@ -219,6 +220,9 @@ public final class NodeCommand implements Callable<Integer> {
               + " \"founding\".");
     }
     if (found) {
+      if (backup.map(it -> it.manifest().needsLogins()).orElse(false)) {
+        listening.requireLogins(config.connectivity(), self);
+      }
       String location = prepareWitness(config);
       try (BulkLoader bulkLoader =
           keysFor(config, backup).map(keys -> pack(config, id, keys)).orElse(null)) {
@@ -244,6 +248,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
     ClusterConfig approved =
         config.withConnectivity(listening.approve(config.connectivity(), self));
+    approved.connectivity().nodeTls().ifPresent(CertificateWatch::start);
     var clusterBootstrap = new ClusterBootstrap(approved, id, data, clusterSecret);
     // A node that has joined takes its description from the very folder that is in question.
     Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);

@@ -6,6 +6,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Dialler;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.Address;
+import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Connectivity;
 import dev.piecewise.store.server.node.OperatorToken;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import javax.net.ssl.SSLContext;
 
 /** Client connections that may change the cluster. */
 public final class Operators {
+  static final Duration SILENCE = Duration.ofSeconds(5);
+
   private Operators() {}
 
   /** Connects, with TLS if this process has any. */
@@ -25,6 +28,18 @@ public final class Operators {
 
   static Optional<SSLContext> tlsOf(Connectivity own) {
     return Optional.ofNullable(own.tls()).map(files -> Exit.onBadInput(files::forClient).context());
+  }
+
+  /** Ends the verb if the first node that answers has another secret. */
+  static void requireSecret(ClusterSnapshot cluster, ClusterSecret secret) {
+    ClusterConfig config = cluster.config();
+    for (int node : cluster.reports().keySet()) {
+      try (var _ = connect(config.node(node).client(), config.connectivity(), secret, SILENCE)) {
+        return;
+      } catch (IOException _) {
+        // Another node may answer.
+      }
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.backup.BackupManifest;
 import dev.piecewise.store.server.node.BackupKeys;
+import dev.piecewise.store.server.node.Connectivity;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -37,6 +38,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     BackupManifest manifest = backup.manifest();
     shape.defaultTo(manifest);
+    boolean isClosed = Boolean.TRUE.equals(manifest.needsLogins());
+    if (isClosed) {
+      shape.connectBy(Connectivity::secured);
+    }
     LocalCluster cluster;
     try (var _ = progress("Writing the shards' tables.")) {
       cluster = LocalCluster.restore(where.folder(), shape, new BackupKeys(backup));
@@ -52,6 +57,19 @@ public final class RestoreCommand implements Callable<Integer> {
             cluster.config().shards(),
             cluster.config().ids().size(),
             cluster.folder().path());
+    if (isClosed) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "Clients must log in, as they had to before. A backup has no users: set them with"
+                  + " acl.");
+    } else if (manifest.needsLogins() == null) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "This backup has no users, and does not say whether clients had to log in. If so, add"
+                  + " --secure.");
+    }
     return Exit.HELD;
   }
 

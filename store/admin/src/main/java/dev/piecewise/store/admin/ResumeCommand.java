@@ -44,6 +44,7 @@ public final class ResumeCommand implements Callable<Integer> {
             objection -> {
               throw new Exit(Exit.BAD_INPUT, objection);
             });
+    Operators.requireSecret(cluster, target.secret());
     Resumption resumption = Resumption.of(cluster);
     long epoch = Resumption.latestEpochIn(cluster);
     SortedMap<Integer, String> problems =

@@ -30,7 +30,7 @@ public final class StatusCommand implements Runnable {
 
   @Override
   public void run() {
-    Status status = target.status();
+    Status status = target.status(spec.commandLine().getErr()::println);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(Json.write(status));

@@ -6,6 +6,7 @@ import dev.piecewise.store.server.node.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** The flags that name a cluster to talk to, local or not. */
@@ -45,8 +46,9 @@ public final class TargetOptions extends FolderOption {
     return local().map(it -> it.folder().locationOf(witness)).orElseGet(witness::toString);
   }
 
-  Status status() {
+  Status status(Consumer<String> warnings) {
     ClusterSnapshot seen = ClusterSnapshot.of(config()).forDiagnosis();
+    RefusedCertificates.in(seen).forEach(warnings);
     ClusterSnapshot cluster =
         seen.status().blocked().stream().anyMatch(it -> it.keys().isEmpty())
             ? secretIfAny().map(seen::withBlockedKeys).orElse(seen)

@@ -51,8 +51,9 @@ public final class UpgradeCommand implements Runnable {
     }
     int version = newest.getFirst();
     boolean raises = cluster.versions().values().stream().anyMatch(it -> it.cluster() < version);
+    ClusterSecret secret = target.secret();
+    Operators.requireSecret(cluster, secret);
     if (raises) {
-      ClusterSecret secret = target.secret();
       cluster.config().ids().forEach(id -> ask(cluster.config(), id, secret, version));
     }
     spec.commandLine()

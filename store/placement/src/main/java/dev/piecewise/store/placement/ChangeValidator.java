@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /** Judges operators' requests, and begins the sound ones. */
 final class ChangeValidator {
@@ -100,6 +101,10 @@ final class ChangeValidator {
       case TopologyChange.Join join -> join(join);
       case TopologyChange.SetUser(String name, List<String> rules) -> setUser(name, rules);
       case TopologyChange.DeleteUsers(List<String> names) -> deleteUsers(names);
+      case TopologyChange.Fenced fenced ->
+          objectionTo(fenced)
+              .map(it -> refusal(it, 0))
+              .orElseGet(() -> rule(fenced.change(), context));
       case TopologyChange.SetWitness(String location, boolean forgetsFormer) -> {
         topologyStore.putWitness(location, forgetsFormer);
         yield DONE;
@@ -279,6 +284,23 @@ final class ChangeValidator {
     Role role = join.holdsShards() ? Role.HOLDER : Role.COORDINATOR_ONLY;
     topologyStore.putMember(id, join.addresses(), role);
     return new Ended(new ChangeOutcome.Joined(id));
+  }
+
+  /** A request that changed nothing counts too, such as the deletion of a user not yet made. */
+  private Optional<Reason> objectionTo(TopologyChange.Fenced late) {
+    Optional<List<TopologyChange>> since = topologyStore.grantedSince(late.fence());
+    if (since.isEmpty()) {
+      return Optional.of(Reason.FENCE_TOO_OLD);
+    }
+    var names = new TreeSet<>(late.change().names());
+    boolean isOvertaken =
+        since.get().stream()
+            .map(it -> it instanceof TopologyChange.Fenced fenced ? fenced.change() : it)
+            .anyMatch(
+                it ->
+                    it instanceof TopologyChange.OfUsers other
+                        && !Collections.disjoint(names, other.names()));
+    return isOvertaken ? Optional.of(Reason.OVERTAKEN) : Optional.empty();
   }
 
   private Ruling setUser(String name, List<String> rules) {

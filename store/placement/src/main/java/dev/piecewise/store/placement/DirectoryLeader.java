@@ -7,6 +7,7 @@ import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.shard.Resharding;
 import java.util.List;
@@ -42,6 +43,7 @@ final class DirectoryLeader {
   private final MovePlanner movePlanner;
   private final ReportedMarks reportedMarks;
   private final WitnessWriter witnessWriter;
+  private final UserReads userReads;
   private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
 
   /** The number of the last confirmation that the table has answered. */
@@ -70,6 +72,7 @@ final class DirectoryLeader {
         new ShardWeights(LoggedObservations.byId(topologyStore.observations().weights()));
     movePlanner =
         new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
+    userReads = new UserReads(topologyStore);
     reportedMarks = new ReportedMarks(topologyStore);
     witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
   }
@@ -88,7 +91,10 @@ final class DirectoryLeader {
   }
 
   void take(Placement.Ask ask, Context context) {
-    boolean mayTake = ask.change() instanceof TopologyChange.SetWitness ? mayWrite() : mayChange();
+    boolean needsNoWitness =
+        ask.change() instanceof TopologyChange.SetWitness
+            || ask.change() instanceof TopologyChange.Fenced;
+    boolean mayTake = needsNoWitness ? mayWrite() : mayChange();
     if (mayTake && changeValidator.take(ask, context)) {
       movePlanner.heed(ask.change());
       movePlanner.plan(context);
@@ -163,6 +169,39 @@ final class DirectoryLeader {
     shardWeights.hear(load);
   }
 
+  void hear(DirectoryProtocol.ReadUsers read, Context context) {
+    if (abreast) {
+      userReads.begin(read, witnessWriter.problem().isPresent(), context);
+    }
+  }
+
+  /**
+   * A leader lacks logged users only if it is deposed, or a recovery has cut its log. They may
+   * raise its epoch, which must not take it past a witness that still has a later topology.
+   */
+  void recall(UserList users, Context context) {
+    Topology draft = topologyStore.draft();
+    if (users.epoch() > draft.users().orElse(UserList.NONE).epoch()
+        && witnessWriter.hasTriedOnce()
+        && mayChange()) {
+      context.mark("users recalled");
+      topologyStore.putUsers(
+          new UserList(Math.max(users.epoch(), draft.epoch() + 1), users.users()));
+      topologyStore.flush(context);
+    }
+  }
+
+  /** A revocation cannot wait for the witness, so it goes out beside the topology. */
+  private void spreadUnwitnessedUsers(Context context) {
+    topologyStore
+        .logged()
+        .users()
+        .filter(users -> users.epoch() > topologyStore.committed().epoch())
+        .filter(_ -> witnessWriter.problem().isPresent())
+        .map(UserProtocol.Logged::new)
+        .ifPresent(users -> context.send(UserProtocol.replicaAt(context.self().node()), users));
+  }
+
   void hear(DirectoryProtocol.StrayTables strays) {
     nodeLiveness.noteTablesOf(strays.groups());
   }
@@ -224,6 +263,8 @@ final class DirectoryLeader {
     }
     answers.forEach(answer -> TopologyStore.send(answer, context));
     acknowledgeStarts(marksBefore, context);
+    userReads.answerThoseDue(confirmed, context);
+    spreadUnwitnessedUsers(context);
     copyToWitness(context);
     reportedMarks.logNewStarts();
     topologyStore.flush(context);
@@ -259,6 +300,7 @@ final class DirectoryLeader {
 
   void confirmed(long number, Context context) {
     confirmed = number;
+    userReads.answerThoseDue(confirmed, context);
     settleDoubts(context);
   }
 
@@ -299,6 +341,7 @@ final class DirectoryLeader {
         reportedMarks.tick();
         settleDoubts(context);
         hailTheSilent(context);
+        spreadUnwitnessedUsers(context);
         if (mayChange()) {
           reshardingExecutor.giveUpOnTheDead(context);
           movePlanner.plan(context);

@@ -11,6 +11,7 @@ import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.UserList;
 import java.util.List;
 import java.util.Optional;
 
@@ -98,6 +99,12 @@ public final class DirectoryProtocol {
       origins = List.copyOf(origins);
     }
   }
+
+  /** From the {@link UserReplica} of a node, which gets a {@link UserProtocol.ReadReply}. */
+  public record ReadUsers(int node, UserProtocol.Read read) implements ToDirectory {}
+
+  /** From its own node: users that were once logged. A recovery may have cut them off the log. */
+  public record RecallUsers(UserList users) implements ToDirectory {}
 
   public sealed interface ToNodeAgent {}
 

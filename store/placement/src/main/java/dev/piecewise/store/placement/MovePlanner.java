@@ -62,7 +62,7 @@ final class MovePlanner {
       case TopologyChange.Split _, TopologyChange.SplitAgain _, TopologyChange.Move _ -> keepCalm();
       case TopologyChange.Join _, TopologyChange.Undrain _, TopologyChange.Unpin _ -> calm = 0;
       case TopologyChange.SetWitness _ -> {}
-      case TopologyChange.SetUser _, TopologyChange.DeleteUsers _ -> {}
+      case TopologyChange.OfUsers _, TopologyChange.Fenced _ -> {}
       case TopologyChange.Drain _, TopologyChange.Remove _, TopologyChange.DeclareLost _ -> {}
     }
   }

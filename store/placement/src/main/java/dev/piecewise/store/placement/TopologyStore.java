@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,8 @@ import java.util.TreeMap;
 final class TopologyStore {
   /** Beyond this, only the tasks that are under way may add writes, and they are few. */
   private static final int MOST_UNWRITTEN = 64;
+
+  private static final int SERIAL_BITS = 40;
 
   /** What the table holds after some write. */
   private record Contents(
@@ -146,6 +149,14 @@ final class TopologyStore {
   /** They are logged with the next marks, which change at each tick. */
   void put(LoggedObservations latest) {
     observations = latest;
+  }
+
+  long writesSent() {
+    return writes;
+  }
+
+  long writesAcknowledged() {
+    return writes - unwritten.size();
   }
 
   boolean isIdle() {
@@ -265,7 +276,7 @@ final class TopologyStore {
 
   /** Takes a new request, which has ended or else waits for a group's task or for a drain. */
   void file(Placement.Ask ask, Optional<Integer> group, Optional<ChangeOutcome> outcome) {
-    long serial = receipts.isEmpty() ? 0 : receipts.lastKey() + 1;
+    long serial = nextSerial();
     if (receipts.size() >= mostReceipts) {
       forget(
           receipts.values().stream()
@@ -286,7 +297,34 @@ final class TopologyStore {
 
   /** The changes that are remembered and were not refused, oldest first. */
   List<TopologyChange> granted() {
+    return grantedAmong(receipts.values());
+  }
+
+  /** The draft's place among the requests. A recovery may use serials again, so it counts too. */
+  long fence() {
+    return ((draft.epoch() / Topology.EPOCHS_SKIPPED) << SERIAL_BITS) + nextSerial();
+  }
+
+  /** Those from a {@link #fence} on. Empty unless they are all remembered. */
+  Optional<List<TopologyChange>> grantedSince(long fence) {
+    long count = fence() - fence;
+    Collection<ChangeRecord> since = receipts.tailMap(nextSerial() - count).values();
+    return since.size() == count ? Optional.of(grantedAmong(since)) : Optional.empty();
+  }
+
+  Optional<ChangeOutcome> outcomeOf(long id) {
     return receipts.values().stream()
+        .filter(it -> it.id() == id)
+        .findFirst()
+        .flatMap(ChangeRecord::outcome);
+  }
+
+  private long nextSerial() {
+    return receipts.isEmpty() ? 0 : receipts.lastKey() + 1;
+  }
+
+  private static List<TopologyChange> grantedAmong(Collection<ChangeRecord> records) {
+    return records.stream()
         .filter(
             changeRecord -> !(changeRecord.outcome().orElse(null) instanceof ChangeOutcome.Refused))
         .map(ChangeRecord::change)

@@ -17,7 +17,7 @@ record Authority(Path folder) {
     var authority = new Authority(Files.createDirectories(folder));
     authority.openssl(
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 3650 -subj /CN=books-ca"
-            + " -keyout ca.key -out ca.crt");
+            + " -addext keyUsage=critical,keyCertSign -keyout ca.key -out ca.crt");
     authority.issue("node", "ec -pkeyopt ec_paramgen_curve:P-256");
     return authority;
   }

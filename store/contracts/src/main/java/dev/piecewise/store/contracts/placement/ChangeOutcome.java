@@ -43,6 +43,10 @@ public sealed interface ChangeOutcome {
     /** No request is refused for this, but the stored answers of version 0.1 may hold it. */
     WAS_ABSENT,
     /** The subject is {@link UserList#MOST_BYTES}. */
-    TOO_MANY_USERS
+    TOO_MANY_USERS,
+    /** Since its fence, another request has named one of its users. */
+    OVERTAKEN,
+    /** Requests since its fence are forgotten, and a copy of this one may be among them. */
+    FENCE_TOO_OLD
   }
 }

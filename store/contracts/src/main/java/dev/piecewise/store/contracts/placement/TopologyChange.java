@@ -76,18 +76,36 @@ public sealed interface TopologyChange {
     }
   }
 
+  /** A change of users. */
+  sealed interface OfUsers extends TopologyChange {
+    List<String> names();
+  }
+
   /** Applies {@linkplain User#with rules} to a user, who is made if need be. */
-  record SetUser(String name, List<String> rules) implements TopologyChange {
+  record SetUser(String name, List<String> rules) implements OfUsers {
     public SetUser {
       rules = List.copyOf(rules);
     }
+
+    @Override
+    public List<String> names() {
+      return List.of(name);
+    }
   }
 
-  record DeleteUsers(List<String> names) implements TopologyChange {
+  record DeleteUsers(List<String> names) implements OfUsers {
     public DeleteUsers {
       names = List.copyOf(names);
     }
   }
+
+  /**
+   * A change that is refused if another request has named one of its users since the fence. So a
+   * late one undoes nothing that its sender has done after giving up on it. From version 2 on.
+   *
+   * @param fence what the directory gave with the users by which the change was judged
+   */
+  record Fenced(long fence, OfUsers change) implements TopologyChange {}
 
   /**
    * Gives a new node its id. A node that is known by its peer address keeps the one it has, unless

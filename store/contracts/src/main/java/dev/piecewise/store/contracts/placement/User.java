@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -38,9 +39,9 @@ public record User(
   public User with(List<String> rules) {
     boolean on = enabled;
     boolean open = anyPassword;
-    var hashes = new ArrayList<>(passwords);
-    var patterns = new ArrayList<>(keys);
-    var rights = new ArrayList<>(commands);
+    var hashes = new LinkedHashSet<>(passwords);
+    var patterns = new LinkedHashSet<>(keys);
+    var rights = new LinkedHashSet<>(commands);
     for (String rule : rules) {
       if (rule.equals("on") || rule.equals("off")) {
         on = rule.equals("on");
@@ -51,27 +52,23 @@ public record User(
         patterns.clear();
       } else if (rule.startsWith("#")) {
         open = false;
-        putLast(hashes, rule.substring(1));
+        hashes.addLast(rule.substring(1));
       } else if (rule.startsWith("!")) {
         hashes.remove(rule.substring(1));
       } else if (rule.startsWith("~") || rule.startsWith("%")) {
-        putLast(patterns, rule);
+        patterns.addLast(rule);
       } else if (rule.equals("+@all") || rule.equals("-@all")) {
-        rights = new ArrayList<>(List.of(rule));
+        rights = new LinkedHashSet<>(List.of(rule));
       } else if (rule.startsWith("+") || rule.startsWith("-")) {
-        putLast(rights, rule);
+        rights.addLast(rule);
       }
     }
-    return new User(name, since, on, open, hashes, patterns, rights);
+    return new User(
+        name, since, on, open, List.copyOf(hashes), List.copyOf(patterns), List.copyOf(rights));
   }
 
   User inEpoch(long epoch) {
     return new User(name, epoch, enabled, anyPassword, passwords, keys, commands);
-  }
-
-  private static void putLast(List<String> rules, String rule) {
-    rules.remove(rule);
-    rules.add(rule);
   }
 
   /** Its line of {@code ACL LIST}. */

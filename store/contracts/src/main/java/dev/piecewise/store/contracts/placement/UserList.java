@@ -47,7 +47,13 @@ public record UserList(long epoch, List<User> users) {
         nextEpoch, users.stream().filter(it -> !names.contains(it.name())).toList());
   }
 
+  /** Turning a user off takes no room, nor does setting the default user as it was listed. */
   public boolean isTooLarge() {
-    return users.stream().mapToLong(user -> user.describe().length()).sum() > MOST_BYTES;
+    return users.stream()
+            .map(user -> user.with(List.of("on")).describe())
+            .filter(line -> !line.equals(User.DEFAULT.describe()))
+            .mapToLong(String::length)
+            .sum()
+        > MOST_BYTES;
   }
 }

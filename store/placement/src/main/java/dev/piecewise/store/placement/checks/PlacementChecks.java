@@ -72,6 +72,7 @@ public final class PlacementChecks implements Suite {
             PolicyChecks.all(),
             FaultDomainChecks.all(),
             RemovalChecks.all(),
+            UserChecks.all(),
             NodeOutageChecks.all(),
             OldDiskChecks.all())
         .flatMap(List::stream)

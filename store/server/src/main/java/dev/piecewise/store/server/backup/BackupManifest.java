@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piecewise.store.contracts.backup.Backup;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +11,8 @@ import java.util.Locale;
  * @param cluster the identity of the cluster that it was taken from
  * @param began all that was acknowledged before this time is in it
  * @param cursor where the feed goes on from it
+ * @param needsLogins whether its cluster did. Null if that is not known, as in a backup of an
+ *     earlier release
  */
 public record BackupManifest(
     String cluster,
@@ -18,6 +21,7 @@ public record BackupManifest(
     int shards,
     int retentionSeconds,
     String cursor,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Boolean needsLogins,
     List<DataFile> files) {
   /**
    * The keys or the ids of some slots.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.User;
+import dev.piecewise.store.contracts.placement.UserList;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -19,7 +20,12 @@ public final class AclCommands {
   /** Whoever has the cluster's secret. No rule applies to it. */
   public static final String OPERATOR = "operator";
 
-  private static final int MOST_WORDS = 1_000;
+  public static final String TOO_MANY_RULES =
+      "all users together may have " + (UserList.MOST_BYTES >> 10) + " KiB of rules";
+
+  /** Any line of ACL LIST fits. The directory keeps each request for a while. */
+  private static final int MOST_BYTES = 2 * UserList.MOST_BYTES;
+
   private static final Pattern WORD = Pattern.compile("[^\\x00-\\x20\\x7f]+");
   private static final Pattern KEY_RULE =
       Pattern.compile("(?:%(R|W|RW|WR))?(~.*)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
@@ -31,7 +37,7 @@ public final class AclCommands {
     boolean takesWords = subcommand.equals("setuser") || subcommand.equals("deluser");
     if (!takesWords && !List.of("whoami", "list", "users").contains(subcommand)) {
       throw SessionCommands.unknownSubcommand(in, "ACL");
-    } else if (takesWords != in.hasMore() || in.left() > MOST_WORDS) {
+    } else if (takesWords != in.hasMore()) {
       throw InvalidCommand.refusing(ErrorReplies.wrongArity("acl|" + subcommand));
     }
     return switch (subcommand) {
@@ -52,21 +58,28 @@ public final class AclCommands {
     }
   }
 
-  private static TopologyChange setUser(Arguments in) {
+  private static TopologyChange.OfUsers setUser(Arguments in) {
     String name = userName(in);
     var rules = new ArrayList<String>();
     for (int place = 1; in.hasMore(); place++) {
       rules.addAll(rulesFor(in.shortWord("a rule"), place));
     }
-    return new TopologyChange.SetUser(name, rules);
+    return new TopologyChange.SetUser(name, bounded(rules));
   }
 
-  private static TopologyChange deleteUsers(Arguments in) {
+  private static TopologyChange.OfUsers deleteUsers(Arguments in) {
     List<String> names = in.each(AclCommands::userName);
     if (names.contains(User.DEFAULT.name())) {
       throw InvalidCommand.failing("The 'default' user cannot be removed");
     }
-    return new TopologyChange.DeleteUsers(names);
+    return new TopologyChange.DeleteUsers(bounded(names));
+  }
+
+  private static List<String> bounded(List<String> words) {
+    if (words.stream().mapToLong(word -> word.length() + 1).sum() > MOST_BYTES) {
+      throw InvalidCommand.failing(TOO_MANY_RULES);
+    }
+    return words;
   }
 
   private static String userName(Arguments in) {

@@ -11,7 +11,7 @@ public sealed interface AclRequest extends SessionRequest {
   }
 
   /** SETUSER or DELUSER. It holds no password. */
-  record Change(TopologyChange change) implements AclRequest {}
+  record Change(TopologyChange.OfUsers change) implements AclRequest {}
 
   enum Show implements AclRequest {
     LIST,

@@ -59,6 +59,7 @@ final class AdminCommands implements AutoCloseable {
   private final Monitor monitor;
   private final GenerationAdmin generations;
   private final NodeVersion version;
+  private final AccessWiring access;
   private final ChangeSubmitter changeSubmitter;
   private final ProgressHistory history;
   private final WitnessAdmin witnessAdmin;
@@ -74,7 +75,9 @@ final class AdminCommands implements AutoCloseable {
       WitnessAccess witnessAccess,
       GenerationAdmin generations,
       NodeVersion version,
+      AccessWiring access,
       Monitor monitor) {
+    this.access = access;
     this.version = version;
     this.monitor = monitor;
     this.generations = generations;
@@ -99,19 +102,22 @@ final class AdminCommands implements AutoCloseable {
       case String it when alone && it.equals("NODE") -> inJson(this::report);
       case ClientAccess.NODE_WITHOUT_KEYS -> inJson(() -> report(false));
       case String it when alone && it.equals("CHART") -> inJson(this::atlas);
+      case String it when alone && it.equals("LOGINS") -> inJson(access.control()::needsLogins);
       case String it when alone && it.equals("HOTKEYS") ->
           inJson(() -> monitor.hotKeys().report(System.nanoTime()));
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") ->
           eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
+      case String it when it.equals("ACL") ->
+          eventually(() -> access.service().takeStep(words.subList(1, words.size())));
       case String it when it.equals("BACKUP") -> backupRelay.answer(words.subList(1, words.size()));
       case String it when it.equals("WITNESS") ->
           eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
       case String it when words.size() == 2 && it.equals("UPGRADE") ->
           inJson(() -> version.raise(words.getLast()));
       case String it when it.equals("GENERATION") ->
-          inJson(() -> generations.answer(words.subList(1, words.size())));
+          inJson(() -> takeGenerationStep(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->
@@ -130,6 +136,15 @@ final class AdminCommands implements AutoCloseable {
     } catch (IllegalArgumentException mistake) {
       return refusal(mistake.getMessage());
     }
+  }
+
+  /** A recovery looks at the witness before it voids the record there. */
+  private Record takeGenerationStep(List<String> words) {
+    Record answer = generations.answer(words);
+    if (words.getFirst().equalsIgnoreCase("WITNESS")) {
+      access.takeUsersFrom(generations.access(), words.get(1));
+    }
+    return answer;
   }
 
   NodeAgent.Status host() {
@@ -172,6 +187,8 @@ final class AdminCommands implements AutoCloseable {
 
   private NodeReport report(boolean namesKeys) {
     NodeAgent.Status host = host();
+    // So that a node which reports that it has recovered refuses nobody for want of users.
+    access.noteStatus(host);
     List<CompletableFuture<Optional<NodeReport.Replica>>> looks =
         host.groups().stream().map(this::lookAt).toList();
     var replicas = new TreeMap<Integer, NodeReport.Replica>();

@@ -68,6 +68,7 @@ public record ChangeReport(State result, String reason, Integer child, Integer a
           case WAS_ABSENT ->
               "node " + subject + " was once given up for dead, so it cannot hold the directory";
           case TOO_MANY_USERS -> "all users together may have " + subject + " bytes of rules";
+          case OVERTAKEN, FENCE_TOO_OLD -> "the users have changed meanwhile";
           case NODE_DOWN -> "node " + subject + " is down";
           case SHARD_DOWN -> "most replicas of shard " + subject + " are down";
           case TOO_FEW_NODES -> "that needs " + subject + " nodes that are up and not drained";

@@ -47,9 +47,7 @@ public record Connectivity(
    * @throws StartRefused if it would be reached from beyond loopback without TLS
    */
   public Connectivity safeFor(ClusterConfig.Member self) {
-    if (Stream.of(self.client(), self.peer(), clientListenerOf(self), peerListenerOf(self))
-        .map(Address::resolve)
-        .allMatch(it -> !it.isUnresolved() && it.getAddress().isLoopbackAddress())) {
+    if (isOnlyOnLoopback(self)) {
       return this;
     } else if (tls == null) {
       requireFree("clients", clientListenerOf(self));
@@ -59,6 +57,12 @@ public record Connectivity(
               + " let anyone on the network read and change all data, give --insecure.");
     }
     return secured();
+  }
+
+  public boolean isOnlyOnLoopback(ClusterConfig.Member self) {
+    return Stream.of(self.client(), self.peer(), clientListenerOf(self), peerListenerOf(self))
+        .map(Address::resolve)
+        .allMatch(it -> !it.isUnresolved() && it.getAddress().isLoopbackAddress());
   }
 
   static void requireFree(String whom, Address address) {

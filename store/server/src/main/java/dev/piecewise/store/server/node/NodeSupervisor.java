@@ -109,7 +109,6 @@ public final class NodeSupervisor {
         pause = FIRST_PAUSE;
       }
       tendFolder();
-      node.refreshTls();
     }
   }
 

@@ -29,6 +29,8 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
+import dev.piecewise.store.placement.UserProtocol;
+import dev.piecewise.store.placement.UserReplica;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.witness.WitnessStore;
 import dev.piecewise.store.table.TableReplica;
@@ -85,7 +87,8 @@ public final class NodeWiring {
             ReplicaSupervisor.INTERFACES,
             PlacementDirectory.INTERFACES,
             AutoSplitter.INTERFACES,
-            List.<Interface<?>>of(Witness.STORE, Backup.READER))
+            UserReplica.INTERFACES,
+            List.<Interface<?>>of(Witness.STORE, Backup.READER, UserProtocol.CLIENT))
         .flatMap(List::stream)
         .toList();
   }
@@ -168,6 +171,7 @@ public final class NodeWiring {
                     NodeAgent.blueprint(
                         _ -> hostSetting(place.getAsLong(), tables.get()), placement))
                 .storing(StorageKind.SHARED_LOG),
+            MachineBinding.of(UserReplica.blueprint()).storing(StorageKind.SHARED_LOG),
             bind(List.of(Witness.STORE), _ -> witnessStore.get()),
             MachineBinding.of(ReplicaSupervisor.blueprint()).placedByName(),
             MachineBinding.of(
@@ -196,7 +200,9 @@ public final class NodeWiring {
         place,
         config.node(node).addresses(),
         coordinators().stream().map(coordinator -> coordinator.as(Store.MAP_READER)).toList(),
-        watchers(),
+        Stream.concat(
+                watchers().stream(), Stream.of(UserProtocol.replicaAt(node).as(Placement.WATCHER)))
+            .toList(),
         tables);
   }
 
@@ -223,6 +229,7 @@ public final class NodeWiring {
   List<Ref<?>> machines() {
     var machines = new ArrayList<Ref<?>>(coordinators());
     machines.addAll(watchers());
+    machines.add(UserProtocol.replicaAt(node));
     machines.add(RecoveryPointCheck.FETCHER.at(node, RecoveryPointFetcher.NAME));
     machines.add(Witness.STORE.at(node));
     machines.add(DirectoryProtocol.HOST.at(node));

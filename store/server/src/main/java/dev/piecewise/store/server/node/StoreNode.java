@@ -11,7 +11,6 @@ import dev.piecewise.runtime.disk.DiskFault;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Transport;
-import dev.piecewise.runtime.net.tls.Tls;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
@@ -161,7 +160,7 @@ public final class StoreNode implements AutoCloseable {
       @Override
       public void learned(Topology topology) {
         generations.noteTopology(topology);
-        access.noteTopology(topology, false);
+        access.noteTopology(topology);
       }
 
       @Override
@@ -284,7 +283,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void serve(ConfigSource configSource, ClusterSecret secret) {
-    access = new AccessWiring(node, secret, config.connectivity().secure());
+    access = new AccessWiring(node, version, secret, config.connectivity().secure());
     generations.start(node, config.founding().id(), codec, onFailure);
     node.start(nodeWiring.machines());
     // Its replicas catch up meanwhile.
@@ -304,11 +303,12 @@ public final class StoreNode implements AutoCloseable {
             witnessAccess,
             generations.admin(witnessAccess),
             version,
+            access,
             monitor);
+    access.start();
     monitor.start(node, nodeWiring.coordinators().getFirst());
     sampler =
         new NodeSampler(node, monitor, adminCommands::report, () -> adminCommands.host().chart());
-    access.start();
     var settings =
         new RespServerSettings(
             address.resolve(),
@@ -370,10 +370,6 @@ public final class StoreNode implements AutoCloseable {
     var _ =
         adminCommands.answer(
             Stream.concat(Stream.of("CHANGE"), Stream.of(change)).map(Bytes::of).toList());
-  }
-
-  void refreshTls() {
-    config.connectivity().nodeTls().ifPresent(Tls::refresh);
   }
 
   void noteWork() throws IOException {

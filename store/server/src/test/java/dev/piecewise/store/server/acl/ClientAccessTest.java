@@ -166,6 +166,8 @@ class ClientAccessTest {
     assertThat(errorOf(send(client, "get a"))).startsWith("REFUSED");
     assertThat(errorOf(send(client, "txn t del a"))).isEqualTo("TRYAGAIN");
     control.learn(UserList.NONE, false);
+    assertThat(errorOf(send(client, "get a"))).startsWith("REFUSED");
+    control.learn(UserList.NONE, true);
     assertThat(errorOf(send(client, "auth default anything"))).isEmpty();
     assertThat(errorOf(send(client, "acl setuser x on"))).startsWith("NOPERM");
     setUser("default >pw");

@@ -6,7 +6,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
-import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.store.Command;
@@ -15,6 +14,8 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.SerialStore;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.acl.AccessControl;
+import dev.piecewise.store.server.command.AclRequest;
+import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,11 +89,11 @@ class RandomPipelinesTest {
       client.replies.clear();
     }
 
-    private CompletableFuture<Optional<ChangeOutcome>> change(TopologyChange change) {
-      var set = (TopologyChange.SetUser) change;
+    private CompletableFuture<RespReply> change(AccessControl.OperatorCall call) {
+      var set = (TopologyChange.SetUser) ((AclRequest.Change) call.request()).change();
       users = users.with(set.name(), set.rules(), users.epoch() + 1);
       control.learn(users, true);
-      return CompletableFuture.completedFuture(Optional.of(new ChangeOutcome.Done()));
+      return CompletableFuture.completedFuture(RespReply.OK);
     }
 
     void deleteUserA() {

@@ -67,7 +67,7 @@ final class ModelTopology {
           throw new UnexpectedInput("no promise spans a forced recovery");
       case TopologyChange.Unpin _, TopologyChange.Join _, TopologyChange.SetWitness _ ->
           Optional.empty();
-      case TopologyChange.SetUser _, TopologyChange.DeleteUsers _ -> Optional.empty();
+      case TopologyChange.OfUsers _, TopologyChange.Fenced _ -> Optional.empty();
     };
   }
 
@@ -152,14 +152,13 @@ final class ModelTopology {
     return new ChangeOutcome.Joined(peers.lastIndexOf(join.addresses().peer()));
   }
 
-  ChangeOutcome setUser(String name) {
-    users.add(name);
-    return new ChangeOutcome.Done();
-  }
-
-  ChangeOutcome deleteUsers(List<String> names) {
+  ChangeOutcome change(TopologyChange.OfUsers change) {
+    if (change instanceof TopologyChange.SetUser(String name, _)) {
+      users.add(name);
+      return new ChangeOutcome.Done();
+    }
     int before = users.size();
-    names.forEach(users::remove);
+    change.names().forEach(users::remove);
     return new ChangeOutcome.UsersDeleted(before - users.size());
   }
 

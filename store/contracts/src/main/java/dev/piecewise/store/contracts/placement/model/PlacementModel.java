@@ -129,10 +129,9 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                   ? new ChangeOutcome.Refused(Reason.NOT_DRAINED, node)
                   : modelTopology.assign(node, ClusterMember.Role.REMOVED);
       case TopologyChange.Join join -> request.changeOutcome = modelTopology.admit(join);
-      case TopologyChange.SetUser(String name, _) ->
-          request.changeOutcome = modelTopology.setUser(name);
-      case TopologyChange.DeleteUsers(List<String> names) ->
-          request.changeOutcome = modelTopology.deleteUsers(names);
+      case TopologyChange.OfUsers change -> request.changeOutcome = modelTopology.change(change);
+      case TopologyChange.Fenced(_, var change) ->
+          request.changeOutcome = modelTopology.change(change);
       case TopologyChange.Move _,
           TopologyChange.SetWitness _,
           TopologyChange.Unpin _,
@@ -150,7 +149,7 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
                     && other.topologyChange.equals(new TopologyChange.Drain(node)));
   }
 
-  /** The ways in which a sound request may fail, since nodes seem to be down. */
+  /** The ways in which a sound request may fail, since nodes seem to be down or it is late. */
   private List<ChangeOutcome> excusesFor(TopologyChange topologyChange) {
     var tooFew = new ChangeOutcome.Refused(Reason.TOO_FEW_NODES, modelTopology.groupSize());
     return switch (topologyChange) {
@@ -164,10 +163,13 @@ public final class PlacementModel implements SharedModel<Placement.Ask> {
         yield excuses;
       }
       case TopologyChange.Drain _ -> List.of(tooFew);
+      case TopologyChange.Fenced _ ->
+          List.of(
+              new ChangeOutcome.Refused(Reason.OVERTAKEN, 0),
+              new ChangeOutcome.Refused(Reason.FENCE_TOO_OLD, 0));
       case TopologyChange.Unpin _,
           TopologyChange.SetWitness _,
-          TopologyChange.SetUser _,
-          TopologyChange.DeleteUsers _,
+          TopologyChange.OfUsers _,
           TopologyChange.Undrain _,
           TopologyChange.Remove _,
           TopologyChange.SplitAgain _,
