@@ -1,0 +1,13 @@
+# B263: A paused node revived a deleted user
+
+**Found by** an independent test. A `SETUSER` waited at a paused node. Its sender gave up, sent it elsewhere, and then deleted the user. The node woke and made the user again.
+
+**Cause.** The node carried out an `ACL` command whatever its age, and the directory took a request whenever it came. A request that is held up between the two does the same harm.
+
+**Fix.** A change has two steps. The node reads the users from the directory, with a fence: the directory's place among its requests. It then sends the change as `TopologyChange.Fenced`, which the directory refuses if any request since the fence has named one of the same users. Requests that changed nothing count, or a `DELUSER` that came before the late grant would not stop it. Between the steps the node refuses a command that has sat out a pause or is two seconds old. So the fence is from before anything that the client does after giving up. `acl` takes the fence itself, and needs no clock.
+
+**Not taken.** Testing only the age leaves the way from the node to the directory open. A fence on the epoch of the whole list is simpler, but changes of different users would refuse each other.
+
+**Cost.** Two reads of the directory for each change, and new messages. The fence waits for version 2; before that, only the age is tested.
+
+**Test.** `RevocationTest.aGrantThatWaitedAtAPausedNodeDoesNotUndoALaterDeletion`, and the check `placement.users`.
