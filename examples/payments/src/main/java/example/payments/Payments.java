@@ -23,6 +23,9 @@ import java.util.Optional;
 final class Payments {
   static final String BANK = "bank";
 
+  /** Each takes the client's patience. A missing right would be unknown for ever. */
+  private static final int MOST_TRIES = 10;
+
   private final PiecewiseClient store;
 
   Payments(PiecewiseClient store) {
@@ -107,12 +110,18 @@ final class Payments {
         "%s %+6d %s".formatted(Instant.ofEpochSecond(now / 1_000), amount, text));
   }
 
-  /** A service that must outlive its own crash would store the transaction before it sends it. */
+  /**
+   * Returns only what is certain. A real service would store the transaction before it sends it,
+   * commit an unknown one again later, and have someone check an uncertain one.
+   */
   private Outcome settle(Transaction transaction) {
-    Outcome outcome;
-    do {
+    Outcome outcome = store.commit(transaction);
+    for (int tries = 1; tries < MOST_TRIES && outcome instanceof Outcome.Unknown; tries++) {
       outcome = store.commit(transaction);
-    } while (outcome instanceof Outcome.Unknown && !Thread.currentThread().isInterrupted());
+    }
+    if (outcome instanceof Outcome.Unknown || outcome instanceof Outcome.Uncertain) {
+      throw new IllegalStateException(transaction + " may have been paid: " + outcome);
+    }
     return outcome;
   }
 }

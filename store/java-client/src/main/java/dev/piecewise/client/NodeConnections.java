@@ -1,91 +1,56 @@
 package dev.piecewise.client;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.piecewise.client.NodeConnection.Keyword;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisConnectionException;
 import io.lettuce.core.RedisURI;
-import io.lettuce.core.api.StatefulRedisConnection;
-import io.lettuce.core.codec.StringCodec;
-import io.lettuce.core.output.CommandOutput;
-import io.lettuce.core.protocol.CommandArgs;
-import io.lettuce.core.protocol.ProtocolKeyword;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * One connection to each node, which all threads share. They take the nodes that answer in turn.
+ * The connections to the nodes of one cluster, which all threads share. They take the nodes that
+ * answer in turn. An address at which another cluster answers counts as a node that is down.
  */
 final class NodeConnections {
-  /** A running node answers within 2 s. */
-  static final Duration SILENCE = Duration.ofSeconds(3);
-
-  /** A JVM's first connection loads many classes. */
-  private static final Duration HANDSHAKE = Duration.ofSeconds(15);
-
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(250);
-  private static final Duration REFRESH = Duration.ofSeconds(10);
+  private static final Duration REFRESH = Duration.ofSeconds(2);
 
-  /** The commands that are sent. */
-  record Keyword(String text) implements ProtocolKeyword {
-    static final Keyword TXN = new Keyword("TXN");
-    static final Keyword MGET = new Keyword("MGET");
-    static final Keyword SCAN = new Keyword("SCAN");
-    static final Keyword NODES = new Keyword("NODES");
-
-    @Override
-    public byte[] getBytes() {
-      return text.getBytes(US_ASCII);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
-  }
-
-  /** The strings of a reply, however they are nested. A null stands for a null. */
-  private static final class Strings extends CommandOutput<String, String, List<String>> {
-    Strings() {
-      super(StringCodec.UTF8, new ArrayList<>());
-    }
-
-    @Override
-    public void set(ByteBuffer bytes) {
-      output.add(bytes == null ? null : codec.decodeValue(bytes));
-    }
-  }
-
-  private final class Node {
+  /** A connection, which is replaced when it is found broken. */
+  private final class Link {
     private final RedisURI address;
-    private CompletableFuture<StatefulRedisConnection<String, String>> connection;
+    private volatile CompletableFuture<NodeConnection> connection;
     private long dialledNanos;
 
-    Node(RedisURI address) {
+    Link(RedisURI address) {
       this.address = address;
       dial();
     }
 
-    /** Null unless it is connected. It dials again in the background. */
-    synchronized StatefulRedisConnection<String, String> open() {
+    /** Null unless it is connected to the cluster. It dials again in the background. */
+    synchronized NodeConnection open() {
       if (!connection.isDone()) {
         return null;
       }
       if (connection.isCompletedExceptionally()) {
         lastFailure = connection.exceptionNow();
-      } else if (connection.resultNow().isOpen()) {
+      } else if (!connection.resultNow().cluster().equals(cluster)) {
+        lastFailure = new RedisConnectionException("another cluster answers at " + nameOf(address));
+        drop(connection.resultNow(), lastFailure);
+      } else if (connection.resultNow().socket().isOpen()) {
         return connection.resultNow();
       }
-      if (System.nanoTime() - dialledNanos > RECONNECT_PAUSE.toNanos()) {
+      if (!closed && System.nanoTime() - dialledNanos > RECONNECT_PAUSE.toNanos()) {
         hangUp();
         dial();
       }
@@ -93,7 +58,7 @@ final class NodeConnections {
     }
 
     /** Many threads may find one connection broken. */
-    synchronized void drop(StatefulRedisConnection<String, String> broken, Throwable why) {
+    synchronized void drop(NodeConnection broken, Throwable why) {
       if (connection.state() == CompletableFuture.State.SUCCESS
           && connection.resultNow().equals(broken)) {
         hangUp();
@@ -102,12 +67,19 @@ final class NodeConnections {
     }
 
     synchronized void hangUp() {
-      var unused = connection.thenCompose(StatefulRedisConnection::closeAsync);
+      var unused = connection.thenCompose(it -> it.socket().closeAsync());
     }
 
     private void dial() {
       dialledNanos = System.nanoTime();
-      connection = lettuce.connectAsync(StringCodec.UTF8, address).toCompletableFuture();
+      connection = NodeConnection.open(lettuce, address);
+    }
+  }
+
+  /** A scan holds up all that is behind it on its connection. */
+  private record Node(Link forScans, Link forTheRest) {
+    Stream<Link> links() {
+      return Stream.of(forTheRest, forScans);
     }
   }
 
@@ -117,31 +89,61 @@ final class NodeConnections {
   /** By {@code host:port}. The seeds stay, whatever the cluster lists. */
   private final Map<String, Node> nodes = new LinkedHashMap<>();
 
-  private long refreshAtNanos = System.nanoTime();
   private int turn;
+  private volatile ClusterIdentity cluster;
+  private volatile boolean closed;
   private volatile Throwable lastFailure = new RedisConnectionException("no node is connected yet");
 
   NodeConnections(RedisClient lettuce, List<RedisURI> seeds) {
     this.lettuce = lettuce;
     this.seeds = seeds;
-    for (RedisURI seed : seeds) {
-      seed.setTimeout(HANDSHAKE);
-      nodes.computeIfAbsent(nameOf(seed), name -> new Node(seed));
-    }
+    seeds.forEach(this::add);
   }
 
   /**
-   * Waits until a seed has answered, and learns the other nodes from it. Throws if all have failed.
+   * Learns from the seeds which cluster is meant, and its other nodes. Throws if all seeds have
+   * failed, or if they are of several clusters.
    */
-  void awaitFirst() throws ExecutionException, InterruptedException {
-    var first = new CompletableFuture<StatefulRedisConnection<String, String>>();
+  void join() throws ExecutionException, InterruptedException {
+    List<Link> links = links();
+    var first = new CompletableFuture<NodeConnection>();
     var all =
         CompletableFuture.allOf(
-            inTurn().stream()
-                .map(node -> node.connection.thenAccept(first::complete))
+            links.stream()
+                .map(link -> link.connection.thenAccept(first::complete))
                 .toArray(CompletableFuture<?>[]::new));
     CompletableFuture.anyOf(first, all).get();
-    refreshIfDue(first.get()).get();
+    all.exceptionally(someFailed -> null)
+        .completeOnTimeout(null, NodeConnection.SILENCE.toMillis(), MILLISECONDS)
+        .get();
+    var addressByCluster = new TreeMap<String, String>();
+    for (Link link : links) {
+      if (link.connection.state() == CompletableFuture.State.SUCCESS) {
+        addressByCluster.put(link.connection.resultNow().cluster().id(), nameOf(link.address));
+      }
+    }
+    if (addressByCluster.size() > 1) {
+      throw new ExecutionException(
+          new RedisConnectionException(addressByCluster.values() + " are of different clusters"));
+    }
+    cluster = first.get().cluster();
+    refresh().get();
+    // By the clock, since every node may be replaced while the client is idle.
+    var unused =
+        lettuce
+            .getResources()
+            .eventExecutorGroup()
+            .scheduleWithFixedDelay(
+                () -> {
+                  var unusedRefresh = refresh();
+                },
+                REFRESH.toMillis(),
+                REFRESH.toMillis(),
+                MILLISECONDS);
+  }
+
+  ClusterIdentity cluster() {
+    return cluster;
   }
 
   /**
@@ -151,21 +153,41 @@ final class NodeConnections {
    */
   List<String> call(Keyword command, List<String> arguments)
       throws ExecutionException, InterruptedException {
+    return send(command, arguments).get();
+  }
+
+  private CompletableFuture<List<String>> send(Keyword command, List<String> arguments) {
     for (Node node : inTurn()) {
-      StatefulRedisConnection<String, String> connection = node.open();
+      Link link = command.equals(Keyword.SCAN) ? node.forScans() : node.forTheRest();
+      NodeConnection connection = link.open();
       if (connection != null) {
-        var unused = refreshIfDue(connection);
-        try {
-          return send(connection, command, arguments).get();
-        } catch (ExecutionException failure) {
-          if (!(failure.getCause() instanceof RedisCommandExecutionException)) {
-            node.drop(connection, failure.getCause());
-          }
-          throw failure;
-        }
+        return connection
+            .send(command, arguments)
+            .whenComplete(
+                (reply, failure) -> {
+                  if (failure != null && needsNewConnection(failure.getCause())) {
+                    link.drop(connection, failure);
+                  }
+                });
       }
     }
-    throw new ExecutionException(new RedisConnectionException("no node is connected", lastFailure));
+    return CompletableFuture.failedFuture(
+        new RedisConnectionException("no node is connected", lastFailure));
+  }
+
+  /** Only a new connection logs in again. */
+  private static boolean needsNewConnection(Throwable cause) {
+    return !(cause instanceof RedisCommandExecutionException)
+        || NodeConnection.isReply(cause, "NOAUTH");
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    lettuce.shutdown();
   }
 
   private synchronized List<Node> inTurn() {
@@ -174,44 +196,47 @@ final class NodeConnections {
     return order;
   }
 
-  private synchronized CompletableFuture<Void> refreshIfDue(
-      StatefulRedisConnection<String, String> connection) {
-    if (System.nanoTime() - refreshAtNanos < 0) {
-      return CompletableFuture.completedFuture(null);
-    }
-    refreshAtNanos = System.nanoTime() + REFRESH.toNanos();
-    return send(connection, Keyword.NODES, List.of())
+  /** Dials every broken link again, and asks one node for the others. */
+  private CompletableFuture<Void> refresh() {
+    links().forEach(Link::open);
+    return send(Keyword.NODES, List.of())
         .exceptionally(failure -> List.of())
         .thenAcceptAsync(this::learn);
   }
 
+  private synchronized List<Link> links() {
+    return nodes.values().stream().flatMap(Node::links).toList();
+  }
+
   /** A node that has only just started lists none. */
   private synchronized void learn(List<String> listed) {
-    for (String name : listed) {
-      int colon = name.lastIndexOf(':');
-      RedisURI address =
-          RedisURI.builder(seeds.getFirst())
-              .withHost(name.substring(0, colon))
-              .withPort(Integer.parseInt(name.substring(colon + 1)))
-              .build();
-      nodes.computeIfAbsent(name, unknown -> new Node(address));
-    }
+    listed.forEach(name -> add(at(name, seeds.getFirst())));
     for (String name : List.copyOf(nodes.keySet())) {
       if (!listed.isEmpty()
           && !listed.contains(name)
           && seeds.stream().noneMatch(seed -> nameOf(seed).equals(name))) {
-        nodes.remove(name).hangUp();
+        nodes.remove(name).links().forEach(Link::hangUp);
       }
     }
   }
 
-  /** It fails with an {@link ExecutionException} even if Lettuce throws, or cancels the command. */
-  private static CompletableFuture<List<String>> send(
-      StatefulRedisConnection<String, String> connection, Keyword command, List<String> arguments) {
-    var words = new CommandArgs<>(StringCodec.UTF8).addValues(arguments);
-    return CompletableFuture.completedFuture(connection)
-        .thenCompose(open -> open.async().dispatch(command, new Strings(), words))
-        .orTimeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+  private void add(RedisURI address) {
+    nodes.computeIfAbsent(nameOf(address), name -> new Node(new Link(address), new Link(address)));
+  }
+
+  /** Takes {@code host:port} or a URI. */
+  static RedisURI parse(String address) {
+    RedisURI uri = RedisURI.create(address.contains("://") ? address : "redis://" + address);
+    // To java.net.URI a name with an underscore is no host, and Lettuce then leaves the port in it.
+    return String.valueOf(uri.getHost()).matches("[^:]+:\\d+") ? at(uri.getHost(), uri) : uri;
+  }
+
+  private static RedisURI at(String hostAndPort, RedisURI settings) {
+    int colon = hostAndPort.lastIndexOf(':');
+    return RedisURI.builder(settings)
+        .withHost(hostAndPort.substring(0, colon))
+        .withPort(Integer.parseInt(hostAndPort.substring(colon + 1)))
+        .build();
   }
 
   private static String nameOf(RedisURI address) {

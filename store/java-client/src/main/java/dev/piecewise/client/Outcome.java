@@ -25,16 +25,22 @@ public sealed interface Outcome {
    */
   record Declined(int index, List<String> op) implements Outcome {}
 
-  /**
-   * Its time ran out, so it can no longer commit. It never did, unless it was first sent more than
-   * the cluster's retention time ago.
-   */
+  /** Its time ran out. No copy of it has committed, and none can. */
   record Expired() implements Outcome {}
 
-  /** It may have committed, or may yet. Commit the <b>same</b> transaction again to find out. */
+  /**
+   * It may have committed, or may yet. Commit the <b>same</b> transaction again to find out.
+   *
+   * @param reason the last error. One that begins with {@code NOPERM}, {@code NOAUTH} or {@code
+   *     WRONGPASS} lasts until the user has the right that it lacks
+   */
   record Unknown(String reason) implements Outcome {}
 
-  /** An operator's {@code recover} gave up some or all of it. Have someone check its keys. */
+  /**
+   * It takes no more effect, but nobody can tell what effect it had. Either an operator's {@code
+   * recover} gave up some or all of it, or it has expired and may be so old that the cluster has
+   * forgotten its outcome. Have someone check its keys.
+   */
   record Uncertain() implements Outcome {}
 
   /**

@@ -1,17 +1,21 @@
 package dev.piecewise.client;
 
-import dev.piecewise.client.NodeConnections.Keyword;
+import static dev.piecewise.client.NodeConnection.isReply;
+
+import dev.piecewise.client.NodeConnection.Keyword;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SslOptions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -22,17 +26,18 @@ import java.util.stream.Stream;
 public final class PiecewiseClient implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
-  private static final List<String> TRANSIENT =
-      List.of("TRYAGAIN", "REFUSED", "INDOUBT", "LOADING");
+  private static final int LARGEST_PAGE = 1_000;
+  private static final String[] TRANSIENT = {"TRYAGAIN", "REFUSED", "INDOUBT", "LOADING", "NOAUTH"};
+
+  /** The errors of a TXN that every copy of it gets, or that are its outcome. */
+  private static final String[] OF_EVERY_COPY = {"EXPIRED", "UNCERTAIN", "IDREUSED", "ERR"};
+
+  /** The one ERR that depends on when a copy arrives. */
+  private static final String TOO_EARLY = "ERR UNTIL or the id's date is further off";
 
   private final RedisClient lettuce = RedisClient.create();
   private final Duration patience;
   private final NodeConnections nodes;
-
-  /** A scan holds up all that is behind it on its connection. */
-  private final NodeConnections nodesForScans;
-
-  private volatile boolean closed;
 
   /** The settings of a client. */
   public static final class Builder {
@@ -44,12 +49,7 @@ public final class PiecewiseClient implements AutoCloseable {
       if (addresses.length == 0) {
         throw new IllegalArgumentException("give the address of at least one node");
       }
-      seeds =
-          Stream.of(addresses)
-              .map(
-                  address ->
-                      RedisURI.create(address.contains("://") ? address : "redis://" + address))
-              .toList();
+      seeds = Stream.of(addresses).map(NodeConnections::parse).toList();
     }
 
     /** Logs in as a user of {@code ACL SETUSER}. */
@@ -72,15 +72,15 @@ public final class PiecewiseClient implements AutoCloseable {
     }
 
     /**
-     * Connects.
+     * Connects. From then on the client uses no node of any other cluster.
      *
-     * @throws PiecewiseException if none of the addresses lets it in
+     * @throws PiecewiseException if none of the addresses lets it in, or they are of different
+     *     clusters
      */
     public PiecewiseClient connect() {
       var client = new PiecewiseClient(this);
       try {
-        client.nodes.awaitFirst();
-        client.nodesForScans.awaitFirst();
+        client.nodes.join();
         return client;
       } catch (ExecutionException | InterruptedException failure) {
         client.close();
@@ -93,9 +93,9 @@ public final class PiecewiseClient implements AutoCloseable {
   /**
    * How a request has ended: with the strings of a reply, or else with an error.
    *
-   * @param inDoubt whether a copy of it may have taken effect unseen
+   * @param isFinal false if the client gave up sending it
    */
-  private record Answer(List<String> strings, String error, boolean inDoubt) {
+  private record Answer(List<String> strings, String error, boolean isFinal) {
     List<String> orThrow() {
       if (strings == null) {
         throw new PiecewiseException(error, null);
@@ -110,7 +110,6 @@ public final class PiecewiseClient implements AutoCloseable {
     lettuce.setOptions(
         ClientOptions.builder().autoReconnect(false).sslOptions(settings.tls).build());
     nodes = new NodeConnections(lettuce, settings.seeds);
-    nodesForScans = new NodeConnections(lettuce, settings.seeds);
   }
 
   /** Connects with the default settings. See {@link #to}. */
@@ -129,30 +128,42 @@ public final class PiecewiseClient implements AutoCloseable {
    * Runs a transaction, or tells how it ended before. It is always safe to call this again with the
    * same one. An interrupt ends it with {@link Outcome.Unknown}.
    *
-   * @throws PiecewiseException if it is rejected without effect: it breaks a limit, the user lacks
-   *     a right, or its id belongs to another transaction
+   * @throws PiecewiseException if no copy of it, from any call or process, takes effect: it breaks
+   *     a limit, or its id belongs to another transaction
    */
   public Outcome commit(Transaction transaction) {
+    Duration retention = nodes.cluster().retention();
+    Optional<DatedId> dates = DatedId.parse(transaction.id());
+    if (dates.filter(id -> id.outlives(Instant.now(), retention)).isPresent()) {
+      throw new PiecewiseException(
+          "the id's date is further off than the retention time of " + retention.toSeconds() + " s",
+          null);
+    }
     var words = new ArrayList<>(List.of(transaction.id()));
     transaction.ops().forEach(words::addAll);
-    Answer answer = insist(nodes, Keyword.TXN, words);
+    Answer answer =
+        insist(
+            Keyword.TXN,
+            words,
+            error -> isReply(error, OF_EVERY_COPY) && !isReply(error, TOO_EARLY));
     if (answer.strings() != null) {
       return outcomeOf(transaction, answer.strings());
-    }
-    String code = codeOf(answer.error());
-    if (code.equals("EXPIRED")) {
-      return new Outcome.Expired();
-    } else if (code.equals("UNCERTAIN")) {
-      return new Outcome.Uncertain();
-    } else if (TRANSIENT.contains(code) || (answer.inDoubt() && !code.equals("IDREUSED"))) {
+    } else if (!answer.isFinal()) {
       return new Outcome.Unknown(answer.error());
     }
-    throw new PiecewiseException(answer.error(), null);
+    return switch (codeOf(answer.error())) {
+      case "EXPIRED" ->
+          dates.filter(id -> id.isSurelyRetained(Instant.now(), retention)).isPresent()
+              ? new Outcome.Expired()
+              : new Outcome.Uncertain();
+      case "UNCERTAIN" -> new Outcome.Uncertain();
+      default -> throw new PiecewiseException(answer.error(), null);
+    };
   }
 
   /** Reads up to 1,000 keys, all at one moment. */
   public List<Optional<String>> get(List<String> keys) {
-    return keys.isEmpty() ? List.of() : valuesOf(insist(nodes, Keyword.MGET, keys).orThrow());
+    return keys.isEmpty() ? List.of() : valuesOf(read(Keyword.MGET, keys));
   }
 
   /** Reads one key. */
@@ -166,50 +177,53 @@ public final class PiecewiseClient implements AutoCloseable {
       throw new IllegalArgumentException("give a prefix with a hash tag, and a positive limit");
     }
     String pattern = prefix.replaceAll("[*?\\[\\\\]", "\\\\$0") + "*";
-    var keys = new ArrayList<String>();
+    var keys = new FirstKeys(limit);
     String cursor = "0";
     do {
-      List<String> scan =
-          List.of(cursor, "MATCH", pattern, "COUNT", Integer.toString(limit - keys.size()));
-      List<String> page = insist(nodesForScans, Keyword.SCAN, scan).orThrow();
+      // Further pages are most likely of a scan of every key, which small ones would make slow.
+      int count = cursor.equals("0") ? keys.wanted() : LARGEST_PAGE;
+      List<String> page =
+          read(Keyword.SCAN, List.of(cursor, "MATCH", pattern, "COUNT", Integer.toString(count)));
       cursor = page.getFirst();
-      keys.addAll(page.subList(1, page.size()));
-    } while (!cursor.equals("0") && keys.size() < limit);
-    return keys.stream().limit(limit).toList();
+      page.subList(1, page.size()).forEach(keys::add);
+    } while (!cursor.equals("0") && keys.wanted() > 0);
+    return keys.toList();
   }
 
   @Override
   public void close() {
-    closed = true;
-    lettuce.shutdown();
+    nodes.close();
+  }
+
+  private List<String> read(Keyword command, List<String> arguments) {
+    return insist(command, arguments, error -> !isReply(error, TRANSIENT)).orThrow();
   }
 
   /** Each pause is random, up to a bound that doubles. */
-  private Answer insist(NodeConnections connections, Keyword command, List<String> arguments) {
-    if (closed) {
+  private Answer insist(
+      Keyword command, List<String> arguments, Predicate<RedisCommandExecutionException> isFinal) {
+    if (nodes.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
     long beganNanos = System.nanoTime();
-    boolean inDoubt = false;
     try {
       for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
         try {
-          return new Answer(connections.call(command, arguments), null, false);
+          return new Answer(nodes.call(command, arguments), null, true);
         } catch (ExecutionException failure) {
-          String error = reasonOf(failure);
-          boolean replied = failure.getCause() instanceof RedisCommandExecutionException;
-          inDoubt |= !replied || codeOf(error).equals("INDOUBT");
-          if ((replied && !TRANSIENT.contains(codeOf(error)))
-              || closed
+          if (failure.getCause() instanceof RedisCommandExecutionException reply
+              && isFinal.test(reply)) {
+            return new Answer(null, reasonOf(failure), true);
+          } else if (nodes.isClosed()
               || Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(patience) >= 0) {
-            return new Answer(null, error, inDoubt);
+            return new Answer(null, reasonOf(failure), false);
           }
         }
         Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause));
       }
     } catch (InterruptedException interrupt) {
       keepInterrupt(interrupt);
-      return new Answer(null, "interrupted", true);
+      return new Answer(null, "interrupted", false);
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.piecewise.client;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 
 /**
  * Operations that take effect all together or not at all, and at most once for their id. It is
@@ -37,11 +37,7 @@ public record Transaction(String id, List<List<String>> ops) {
 
   /** The same for another time, which must be shorter than the cluster's retention time. */
   public static Transaction create(String idPrefix, Duration lifetime) {
-    String deadline = Long.toString(System.currentTimeMillis() + lifetime.toMillis());
-    if (!lifetime.isPositive() || deadline.length() != 13) {
-      throw new IllegalArgumentException("no id can be dated " + lifetime + " from now");
-    }
-    return withId(idPrefix + UUID.randomUUID() + "@" + deadline);
+    return withId(DatedId.create(idPrefix, Instant.now(), lifetime));
   }
 
   /** Begins one with your own id, such as an order's. Unless it is dated, it is kept for ever. */

@@ -1,0 +1,49 @@
+package dev.piecewise.client;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class DatedIdTest {
+  private static final Instant NOW = Instant.ofEpochMilli(1_800_000_000_123L);
+  private static final Duration HOUR = Duration.ofHours(1);
+
+  private static DatedId lasting(Duration lifetime) {
+    return DatedId.parse(DatedId.create("{a}0f", NOW, lifetime)).orElseThrow();
+  }
+
+  @Test
+  void aNewIdSaysWhenItWasCreated() {
+    assertThat(lasting(HOUR)).isEqualTo(new DatedId(Optional.of(NOW), NOW.plus(HOUR)));
+    assertThat(DatedId.create("", NOW, HOUR)).isNotEqualTo(DatedId.create("", NOW, HOUR));
+    assertThat(DatedId.parse("order@180000000000")).isEmpty();
+    assertThat(DatedId.parse("order@1800000000000\n")).isEmpty();
+  }
+
+  @Test
+  void anOutcomeIsSurelyKeptForTheRetentionTimeFromTheCreationLessTheSkewOfTwoClocks() {
+    DatedId id = lasting(ofMinutes(50));
+    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(57)), HOUR)).isTrue();
+    assertThat(id.isSurelyRetained(NOW.plus(ofMinutes(58)), HOUR)).isFalse();
+  }
+
+  @Test
+  void anIdOfUnknownAgeMayBeForgottenAtItsDeadline() {
+    DatedId id = DatedId.parse(UUID.randomUUID() + "@" + NOW.toEpochMilli()).orElseThrow();
+    assertThat(id.isSurelyRetained(NOW, HOUR)).isFalse();
+  }
+
+  @Test
+  void aDeadlineIsTooFarOffOnlyIfNoClientCanHaveSentIt() {
+    assertThat(lasting(ofMinutes(61)).outlives(NOW.plus(HOUR), HOUR)).isTrue();
+    assertThat(lasting(ofMinutes(59)).outlives(NOW.minus(HOUR), HOUR)).isFalse();
+    var ofUnknownAge = new DatedId(Optional.empty(), NOW.plus(HOUR));
+    assertThat(ofUnknownAge.outlives(NOW.minus(ofMinutes(2)), HOUR)).isFalse();
+    assertThat(ofUnknownAge.outlives(NOW.minus(ofMinutes(3)), HOUR)).isTrue();
+  }
+}
