@@ -22,6 +22,11 @@ public final class MemoryPool {
     this.limitBytes = limitBytes;
   }
 
+  /** The size of the smallest pool in which so much large work fits. */
+  public static long sizeFor(long workBytes) {
+    return Math.ceilDiv(workBytes, 3) * 4;
+  }
+
   /** Counts bytes that no machine holds, or takes them off again if the number is negative. */
   void add(long bytes) {
     heldBytes.addAndGet(bytes);

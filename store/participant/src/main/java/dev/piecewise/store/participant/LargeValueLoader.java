@@ -170,6 +170,15 @@ final class LargeValueLoader {
         || context.tryToReserve(Participant.MEMORY, vote.resultBytes());
   }
 
+  /** The large values that a request examines, for which the node has found room already. */
+  long examinedBytes(PendingRequest pendingRequest) {
+    long bytes = 0;
+    for (Bytes row : largeRowsOf(pendingRequest)) {
+      bytes += rowCache.cellIn(row).length();
+    }
+    return bytes;
+  }
+
   /** The rows with large values that a task examines. */
   private Set<Bytes> largeRowsOf(RowTask rowTask) {
     RowTask judged = rowTask instanceof RowTask.Recovery recovery ? recovery.request() : rowTask;

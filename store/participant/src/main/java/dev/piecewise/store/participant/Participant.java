@@ -54,6 +54,9 @@ public final class Participant implements Machine<Object> {
   /** The node's pool of memory for what leaders have taken on, loaded, and not yet written. */
   public static final String MEMORY = "shards";
 
+  /** The pool for what a node's leaders are writing beyond the bytes of its requests. */
+  public static final String EXPANSION_MEMORY = "expansion";
+
   /** The types that a participant puts in its table. */
   public static final List<Class<?>> STORED = List.of(ShardRow.class);
 
@@ -373,6 +376,7 @@ public final class Participant implements Machine<Object> {
       shardLeader.end(context);
       shardLeader = null;
       context.nowHolds(MEMORY, 0);
+      context.nowHolds(EXPANSION_MEMORY, 0);
       early.clear();
     }
     leader = node;

@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
@@ -37,6 +39,9 @@ final class PendingRequest implements RowTask {
 
   /** About how much memory its part takes. */
   final int partBytes;
+
+  /** What {@link ShardAdmission} has charged at its vote, for what it writes and answers. */
+  long effectBytes;
 
   /** Null unless it has several operations. */
   private final Map<Bytes, LockRequest> needsByKey;
@@ -164,6 +169,15 @@ final class PendingRequest implements RowTask {
 
   VersionedValue cellOf(Bytes key) {
     return rowOf(key).cell();
+  }
+
+  /**
+   * At most how many bytes its commit writes beyond those that it carries, as its rows are now. It
+   * is 0 if they are no more than it weighs anyway.
+   */
+  long expansionBytes() {
+    long bytes = OpEvaluator.expansionOf(subtransaction.ops(), this::cellOf);
+    return bytes <= partBytes ? 0 : Math.min(bytes, VoteEvaluator.MAX_WRITTEN_BYTES);
   }
 
   /** Only if it has a claim. */

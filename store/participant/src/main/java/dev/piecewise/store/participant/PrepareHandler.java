@@ -28,6 +28,7 @@ final class PrepareHandler {
   private final VoteGarbageCollector voteGarbageCollector;
   private final PartialVoteCollector partialVoteCollector;
   private final ShardAdmission shardAdmission;
+  private final ExpansionThrottle expansionThrottle;
   private final LargeValueLoader largeValueLoader;
   private final UncertainOutcomes uncertainOutcomes;
   private final int loggedResultBytes;
@@ -45,6 +46,7 @@ final class PrepareHandler {
       LockManager lockManager,
       DeferredVoteReplies deferredVoteReplies,
       ShardAdmission shardAdmission,
+      ExpansionThrottle expansionThrottle,
       LargeValueLoader largeValueLoader,
       PreparedTransactions preparedTransactions,
       VoteGarbageCollector voteGarbageCollector,
@@ -59,6 +61,7 @@ final class PrepareHandler {
     fundsManager = new FundsManager(lockManager, shardAdmission, participantSettings.limits());
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
+    this.expansionThrottle = expansionThrottle;
     this.largeValueLoader = largeValueLoader;
     this.uncertainOutcomes = uncertainOutcomes;
     this.preparedTransactions = preparedTransactions;
@@ -279,6 +282,9 @@ final class PrepareHandler {
       return;
     }
     Vote vote = keyspace.vote(pendingRequest);
+    if (vote instanceof Vote.Yes && refusedForItsEffect(pendingRequest, vote, context)) {
+      return;
+    }
     if (pendingRequest.isRead()) {
       answerRead(pendingRequest, vote);
       return;
@@ -322,6 +328,27 @@ final class PrepareHandler {
       shardAdmission.finish(pendingRequest);
     }
     writePipeline.endOfStep(context);
+  }
+
+  /**
+   * A few bytes of request can write or answer megabytes. The values that it has loaded are counted
+   * already, and a patched value takes the place of its original.
+   */
+  private boolean refusedForItsEffect(PendingRequest pendingRequest, Vote yes, Context context) {
+    long expansion = pendingRequest.isRead() ? 0 : pendingRequest.expansionBytes();
+    long counted =
+        shardAdmission.bytesOf(pendingRequest) + largeValueLoader.examinedBytes(pendingRequest);
+    long effect = Math.max(0, expansion - counted) + Math.max(0, yes.resultBytes() - counted);
+    if (!shardAdmission.tryToCharge(pendingRequest, effect, context)) {
+      refuse(pendingRequest, Vote.Refused.BUSY, context);
+      return true;
+    }
+    if (!pendingRequest.spansShards() && !expansionThrottle.admitNew(expansion, context)) {
+      // There is room again after the next commit, so another attempt is worth making.
+      refuse(pendingRequest, Vote.Refused.CONFLICT, context);
+      return true;
+    }
+    return false;
   }
 
   /** Large results leave in their turn, since that is what paces {@link LargeValueLoader}. */

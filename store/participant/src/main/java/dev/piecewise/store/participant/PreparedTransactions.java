@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
@@ -54,6 +56,7 @@ final class PreparedTransactions {
   private final LockManager lockManager;
   private final DeferredVoteReplies deferredVoteReplies;
   private final ShardAdmission shardAdmission;
+  private final ExpansionThrottle expansionThrottle;
   private final FollowerRelay.Sender relay;
   private final ParticipantSettings.Patience patience;
   private final boolean appeals;
@@ -61,6 +64,12 @@ final class PreparedTransactions {
 
   /** In the order of their votes. */
   private final Map<AttemptId, Holder> holders = new LinkedHashMap<>();
+
+  /**
+   * The holders that are known to commit, and wait for the {@link ExpansionThrottle}. To all else
+   * they are undecided, as if the decision were still on its way.
+   */
+  private final SequencedSet<AttemptId> throttled = new LinkedHashSet<>();
 
   private final SeatAllocator seats = new SeatAllocator();
 
@@ -127,6 +136,7 @@ final class PreparedTransactions {
       LockManager lockManager,
       DeferredVoteReplies deferredVoteReplies,
       ShardAdmission shardAdmission,
+      ExpansionThrottle expansionThrottle,
       FollowerRelay.Sender relay,
       ParticipantSettings participantSettings) {
     this.writePipeline = writePipeline;
@@ -136,6 +146,7 @@ final class PreparedTransactions {
     this.lockManager = lockManager;
     this.deferredVoteReplies = deferredVoteReplies;
     this.shardAdmission = shardAdmission;
+    this.expansionThrottle = expansionThrottle;
     this.relay = relay;
     patience = participantSettings.patience();
     queryBudget = new VoteQueryBudget(patience);
@@ -255,10 +266,34 @@ final class PreparedTransactions {
   }
 
   void decide(AttemptId attemptId, boolean commit, Context context) {
+    Holder holder = holders.get(attemptId);
+    if (holder != null
+        && commit
+        && holder.votedYes
+        && !expansionThrottle.admitDecided(holder.pendingRequest.expansionBytes(), context)) {
+      throttled.add(attemptId);
+    } else {
+      apply(attemptId, commit, context);
+    }
+  }
+
+  /** Commits those that have waited for room, as far as there is some now. */
+  void commitThrottled(Context context) {
+    while (!throttled.isEmpty()) {
+      AttemptId first = throttled.getFirst();
+      decide(first, true, context);
+      if (throttled.contains(first)) {
+        return;
+      }
+    }
+  }
+
+  private void apply(AttemptId attemptId, boolean commit, Context context) {
     Holder holder = holders.remove(attemptId);
     if (holder == null) {
       return;
     }
+    throttled.remove(attemptId);
     if (holders.isEmpty()) {
       queryBudget.clear();
     } else if (holder.gap > 0) {
@@ -282,7 +317,7 @@ final class PreparedTransactions {
   void force(Reconciliation.ForceDecision order, Context context) {
     context.mark(order.commit() ? "was forced to commit" : "was forced to abort");
 
-    decide(order.attempt(), order.commit(), context);
+    apply(order.attempt(), order.commit(), context);
   }
 
   /** A decline waits for all the votes just as a yes does, so that all were true together. */
@@ -360,6 +395,7 @@ final class PreparedTransactions {
   }
 
   void patrol(Context context) {
+    commitThrottled(context);
     askDeferred(queryBudget.patrol(slotOwnership.patienceFactor()), context);
     var awaited = new TreeSet<Integer>();
     for (Holder holder : holders.values()) {

@@ -29,6 +29,25 @@ final class ShardAdmission {
     return hasRoomForNewWork() && context.tryToReserve(Participant.MEMORY, bytesOf(pendingRequest));
   }
 
+  /**
+   * Charges a request, until it finishes, for what a yes would answer and promise to write. Returns
+   * false if there is no room.
+   */
+  boolean tryToCharge(PendingRequest pendingRequest, long effectBytes, Context context) {
+    if (effectBytes > 0
+        && (requestBytes + writePipeline.heldBytes() >= limits.requestBytes()
+            || !context.tryToReserve(Participant.MEMORY, effectBytes))) {
+      return false;
+    }
+    pendingRequest.effectBytes += effectBytes;
+    requestBytes += effectBytes;
+    if (effectBytes > 0) {
+      // Small reservations are not counted, and one input can bring thousands of votes.
+      context.nowHolds(Participant.MEMORY, heldBytes());
+    }
+    return true;
+  }
+
   long heldBytes() {
     return requestBytes + writePipeline.heldBytes() + rowCache.heldBytes();
   }
@@ -61,13 +80,13 @@ final class ShardAdmission {
 
   void finish(PendingRequest pendingRequest) {
     requests--;
-    requestBytes -= bytesOf(pendingRequest);
+    requestBytes -= bytesOf(pendingRequest) + pendingRequest.effectBytes;
     Require.that(requests >= 0 && requestBytes >= 0, "a request finishes once, after it has begun");
     rowCache.leave(pendingRequest);
   }
 
   /** Its rows are charged before they are loaded, at the most that they can weigh. */
-  private long bytesOf(PendingRequest pendingRequest) {
+  long bytesOf(PendingRequest pendingRequest) {
     return pendingRequest.partBytes + (long) pendingRequest.needs.length * limits.inlineBytes();
   }
 }

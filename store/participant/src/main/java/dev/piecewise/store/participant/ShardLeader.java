@@ -36,6 +36,7 @@ final class ShardLeader {
   private final VerifiedRecoveryPoints verifiedRecoveryPoints;
   private final DeferredVoteReplies deferredVoteReplies;
   private final ShardAdmission shardAdmission;
+  private final ExpansionThrottle expansionThrottle;
   private final LargeValueLoader largeValueLoader;
   private final PreparedTransactions preparedTransactions;
   private final VoteGarbageCollector voteGarbageCollector;
@@ -90,6 +91,7 @@ final class ShardLeader {
     deferredVoteReplies =
         new DeferredVoteReplies(writePipeline, lockManager, verifiedRecoveryPoints);
     shardAdmission = new ShardAdmission(rowCache, writePipeline, participantSettings.limits());
+    expansionThrottle = new ExpansionThrottle(writePipeline);
     largeValueLoader =
         new LargeValueLoader(reign, rowCache, writePipeline, lockManager, participantSettings);
     var relay = new FollowerRelay.Sender(shard, slotOwnership, writePipeline);
@@ -103,6 +105,7 @@ final class ShardLeader {
             lockManager,
             deferredVoteReplies,
             shardAdmission,
+            expansionThrottle,
             relay,
             participantSettings);
     partialVoteCollector =
@@ -128,6 +131,7 @@ final class ShardLeader {
             lockManager,
             deferredVoteReplies,
             shardAdmission,
+            expansionThrottle,
             largeValueLoader,
             preparedTransactions,
             voteGarbageCollector,
@@ -469,6 +473,8 @@ final class ShardLeader {
     splitSender.written(number, changes);
     uncertainOutcomes.written(number, context);
     moveHandler.written(number, context);
+    expansionThrottle.written(number, context);
+    preparedTransactions.commitThrottled(context);
     moveOn(context);
   }
 

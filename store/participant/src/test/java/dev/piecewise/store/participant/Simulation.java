@@ -55,6 +55,11 @@ final class Simulation {
   /** How much of it they hold. */
   long heldBytes;
 
+  /** The same two for {@link Participant#EXPANSION_MEMORY}. */
+  long expansionPoolBytes = Long.MAX_VALUE;
+
+  long expansionBytes;
+
   long mostHeldBytes;
   long evenShareBytes = Long.MAX_VALUE;
 
@@ -158,6 +163,7 @@ final class Simulation {
     private final Map<Object, Long> timers = new HashMap<>();
     private final Map<String, Long> ownMarks = new HashMap<>();
     private long ownBytes;
+    private long ownExpansionBytes;
 
     Host(Machine<Object> machine, Ref<?> address) {
       this.machine = machine;
@@ -213,7 +219,9 @@ final class Simulation {
 
     @Override
     public boolean tryToReserve(String pool, long bytes) {
-      return heldBytes + bytes <= poolBytes;
+      return pool.equals(Participant.EXPANSION_MEMORY)
+          ? expansionBytes + bytes <= expansionPoolBytes
+          : heldBytes + bytes <= poolBytes;
     }
 
     @Override
@@ -223,6 +231,11 @@ final class Simulation {
 
     @Override
     public void nowHolds(String pool, long bytes) {
+      if (pool.equals(Participant.EXPANSION_MEMORY)) {
+        expansionBytes += bytes - ownExpansionBytes;
+        ownExpansionBytes = bytes;
+        return;
+      }
       heldBytes += bytes - ownBytes;
       ownBytes = bytes;
       mostHeldBytes = Math.max(mostHeldBytes, heldBytes);

@@ -15,7 +15,7 @@ public final class Floats {
   private static final int PLACES = 17;
 
   /** With the next, this bounds the work of one sum. */
-  private static final int MAX_TEXT_BYTES = 512;
+  static final int MAX_TEXT_BYTES = 512;
 
   private static final int MAX_SCALE = 1_024;
   private static final BigDecimal LARGEST = BigDecimal.valueOf(Double.MAX_VALUE);
@@ -40,7 +40,12 @@ public final class Floats {
   }
 
   static Bytes format(BigDecimal number) {
-    return Bytes.of(
-        number.setScale(PLACES, RoundingMode.HALF_EVEN).stripTrailingZeros().toPlainString());
+    // stripTrailingZeros would divide the number once for each of up to 325 zeros.
+    String text = number.setScale(PLACES, RoundingMode.HALF_EVEN).toPlainString();
+    int end = text.length();
+    while (text.charAt(end - 1) == '0') {
+      end--;
+    }
+    return Bytes.of(text.substring(0, text.charAt(end - 1) == '.' ? end - 1 : end));
   }
 }

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.ops;
 
+import java.util.HashMap;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import java.math.BigDecimal;
@@ -41,7 +42,39 @@ public final class OpEvaluator {
 
   /** Runs operations in order, each seeing the writes of those before it. */
   public static Run run(List<? extends Op> ops, Function<Bytes, VersionedValue> store) {
-    if (ops.size() == 1) {
+    return run(ops, store, PatchedValue::spelledOut);
+  }
+
+  /** The same, but a value that would have to be built only to be written stays an outline. */
+  public static Run dryRun(List<? extends Op> ops, Function<Bytes, VersionedValue> store) {
+    return run(ops, store, PatchedValue::measured);
+  }
+
+  /**
+   * At most how many bytes these operations write beyond those that they carry: the stored values
+   * that they patch, and the gaps that they fill. Outlines are enough to tell.
+   */
+  public static long expansionOf(List<Op> ops, Function<Bytes, VersionedValue> store) {
+    Map<Bytes, Integer> byKey = null;
+    for (Op op : ops) {
+      if (patches(op)) {
+        byKey = byKey == null ? new HashMap<>() : byKey;
+        int offset = op instanceof Op.SetRange set ? set.offset() : 0;
+        byKey.merge(op.key(), Math.max(offset, store.apply(op.key()).length()), Math::max);
+      }
+    }
+    return byKey == null ? 0 : byKey.values().stream().mapToLong(bytes -> bytes).sum();
+  }
+
+  static boolean patches(Op op) {
+    return op instanceof Op.Append || op instanceof Op.SetRange;
+  }
+
+  private static Run run(
+      List<? extends Op> ops,
+      Function<Bytes, VersionedValue> store,
+      Function<PatchedValue, VersionedValue> form) {
+    if (ops.size() == 1 && !patches(ops.getFirst())) {
       return runAlone(ops.getFirst(), store.apply(ops.getFirst().key()));
     }
     var results = new ArrayList<OpResult>(ops.size());
@@ -65,7 +98,7 @@ public final class OpEvaluator {
         }
       }
     }
-    return new AllHeld(List.copyOf(results), transactionOverlay.finish());
+    return new AllHeld(List.copyOf(results), transactionOverlay.finish(form));
   }
 
   /** Most parts have one operation, which needs no overlay and cannot read too much. */

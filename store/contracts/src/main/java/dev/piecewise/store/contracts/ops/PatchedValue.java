@@ -1,5 +1,7 @@
 package dev.piecewise.store.contracts.ops;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import java.util.ArrayList;
@@ -12,10 +14,17 @@ import java.util.Optional;
  * for many seconds.
  */
 final class PatchedValue {
-  private record Patch(int offset, Bytes bytes) {}
+  private record Patch(int offset, Bytes bytes) {
+    int end() {
+      return offset + bytes.length();
+    }
+  }
 
-  /** Later ones cover earlier ones. What none covers is zeros. */
-  private final List<Patch> patches = new ArrayList<>();
+  /**
+   * Each shows from its key up to the next key, so a read passes over none that is covered. Beyond
+   * a patch's end are zeros.
+   */
+  private final NavigableMap<Integer, Patch> patches = new TreeMap<>();
 
   private int length;
 
@@ -24,15 +33,19 @@ final class PatchedValue {
 
   PatchedValue(VersionedValue before) {
     Require.that(!before.isOutline(), "a value is fetched before it is patched");
-    patches.add(new Patch(0, before.value().orElse(Bytes.EMPTY)));
+    patches.put(0, new Patch(0, before.value().orElse(Bytes.EMPTY)));
     length = before.length();
     outline = before;
   }
 
-  /** Whether an operation needs its key's whole value. */
-  static boolean isSpelledOutBy(Op op) {
+  /**
+   * Whether an operation needs the whole value. If it is false by the length alone, the {@link
+   * #outline} shows that too.
+   */
+  boolean isSpelledOutBy(Op op) {
     return switch (op) {
-      case Op.Get _, Op.IfEquals _, Op.Increment _, Op.IncrementFloat _, Op.Add _ -> true;
+      case Op.Get _, Op.IfEquals _ -> true;
+      case Op.Increment _, Op.IncrementFloat _, Op.Add _ -> length <= Floats.MAX_TEXT_BYTES;
       case Op.Exists _, Op.Length _, Op.Version _, Op.GetRange _ -> false;
       case Op.Append _, Op.SetRange _ -> false;
       case Op.Set _, Op.SetIfAbsent _, Op.SetIfPresent _, Op.Delete _ -> false;
@@ -49,8 +62,12 @@ final class PatchedValue {
     if (patch.offset() > OpEvaluator.MAX_VALUE_BYTES - patch.bytes().length()) {
       return new OpEvaluator.Failed(OpFailure.TOO_LONG);
     }
-    patches.add(patch);
-    length = Math.max(length, patch.offset() + patch.bytes().length());
+    if (patch.bytes().length() > 0) {
+      patches.put(patch.end(), patches.floorEntry(patch.end()).getValue());
+      patches.subMap(patch.offset(), patch.end()).clear();
+      patches.put(patch.offset(), patch);
+    }
+    length = Math.max(length, patch.end());
     outline = outline.holding(Bytes.EMPTY);
     return length();
   }
@@ -73,15 +90,23 @@ final class PatchedValue {
     return outline;
   }
 
+  /** Like {@link #outline}, with the right length. */
+  VersionedValue measured() {
+    return new VersionedValue(outline.value().map(_ -> Bytes.EMPTY), outline.version(), length);
+  }
+
   VersionedValue spelledOut() {
     return new VersionedValue(outline.value().map(_ -> slice(0, length)), outline.version());
   }
 
   private Bytes slice(int from, int to) {
     var slice = new byte[to - from];
-    for (Patch patch : patches) {
-      int start = Math.max(from, patch.offset());
-      int end = Math.min(to, patch.offset() + patch.bytes().length());
+    int next = to;
+    for (var shown : patches.subMap(patches.floorKey(from), true, to, false).reversed().entrySet()) {
+      Patch patch = shown.getValue();
+      int start = Math.max(from, shown.getKey());
+      int end = Math.min(next, patch.end());
+      next = start;
       if (start < end) {
         System.arraycopy(
             patch.bytes().unwrap(), start - patch.offset(), slice, start - from, end - start);

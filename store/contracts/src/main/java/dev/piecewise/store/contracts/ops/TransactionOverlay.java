@@ -23,7 +23,7 @@ public final class TransactionOverlay {
   /** Does what {@link OpEvaluator#apply} would, though the step's cell may be only an outline. */
   public OpEvaluator.Step apply(Op op) {
     Bytes key = op.key();
-    if (op instanceof Op.Append || op instanceof Op.SetRange) {
+    if (OpEvaluator.patches(op)) {
       return drafts.computeIfAbsent(key, _ -> new PatchedValue(settled(key))).patch(op);
     }
     PatchedValue draft = drafts.isEmpty() ? null : drafts.get(key);
@@ -33,7 +33,7 @@ public final class TransactionOverlay {
     if (draft != null && op instanceof Op.GetRange range) {
       return draft.range(range);
     }
-    if (draft != null && PatchedValue.isSpelledOutBy(op)) {
+    if (draft != null && draft.isSpelledOutBy(op)) {
       writes.put(key, drafts.remove(key).spelledOut());
       return apply(op);
     }
@@ -48,8 +48,8 @@ public final class TransactionOverlay {
   }
 
   /** The last state of each key that changed. Nothing may be applied afterwards. */
-  SortedMap<Bytes, VersionedValue> finish() {
-    drafts.forEach((key, draft) -> writes.put(key, draft.spelledOut()));
+  SortedMap<Bytes, VersionedValue> finish(Function<PatchedValue, VersionedValue> form) {
+    drafts.forEach((key, draft) -> writes.put(key, form.apply(draft)));
     return Collections.unmodifiableSortedMap(writes);
   }
 

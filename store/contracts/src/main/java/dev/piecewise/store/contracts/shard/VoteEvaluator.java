@@ -58,7 +58,7 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
       }
     }
     List<Op> ops = renewed(affordable(subtransaction, cells), cells);
-    return switch (OpEvaluator.run(ops, key -> renewed(cells.apply(key)))) {
+    return switch (OpEvaluator.dryRun(ops, key -> renewed(cells.apply(key)))) {
       case OpEvaluator.FailedAt(int index, _)
           when isPastTelling(subtransaction.ops().get(index), cells) ->
           Vote.Refused.BUSY;

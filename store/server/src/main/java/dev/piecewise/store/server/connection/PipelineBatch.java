@@ -112,7 +112,11 @@ final class PipelineBatch implements ConnectionJob {
     for (int ops = calls.getFirst().ops().size(); ops <= index; ) {
       ops += calls.get(++failed).ops().size();
     }
-    return failed == 0 ? goOn(List.of(ErrorReplies.of(why)), 1) : goOn(List.of(), failed);
+    if (failed == 0) {
+      return goOn(List.of(ErrorReplies.of(why)), 1);
+    }
+    // A part that writes too much is declined at its end, however early it passed the limit.
+    return goOn(List.of(), why == OpFailure.TOO_LONG ? Math.min(failed, partSize / 2) : failed);
   }
 
   private List<RespReply> goOn(List<RespReply> replies, int nextPartSize) {

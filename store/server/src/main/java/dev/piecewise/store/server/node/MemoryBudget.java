@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.runtime.MemoryPool;
 
 /**
@@ -23,6 +24,9 @@ final class MemoryBudget {
   /** For what the leaders of shards have taken on, loaded, and not yet written. */
   final MemoryPool shards;
 
+  /** For the values that those leaders have built from patches, until they are committed. */
+  final MemoryPool expansion;
+
   /** For the committed commands that replicas have handed to their tables. */
   final MemoryPool replay;
 
@@ -45,6 +49,9 @@ final class MemoryBudget {
     requests = pool(heapBytes / 8);
     results = pool(heapBytes / 8);
     shards = pool(heapBytes / 4);
+    expansion =
+        new MemoryPool(
+            Math.max(MemoryPool.sizeFor(VoteEvaluator.MAX_WRITTEN_BYTES), heapBytes / 32));
   }
 
   private static MemoryPool pool(long bytes) {
