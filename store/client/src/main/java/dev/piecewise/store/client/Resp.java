@@ -10,7 +10,9 @@ import java.util.List;
 
 /** Writes commands and reads replies in RESP2. */
 public final class Resp {
-  private static final int LONGEST_REPLY_BYTES = 64 << 20;
+  /** Enough for the largest row that a node can store, which is 128 MiB, in Base64. */
+  private static final int LONGEST_REPLY_BYTES = 256 << 20;
+
   private static final byte[] LINE_END = {'\r', '\n'};
 
   private Resp() {}

@@ -64,7 +64,7 @@ final class BackupHandler {
     }
     switch (request.query()) {
       case Backup.Subscribe(int leaseTicks) -> {
-        changeLog.subscribe(request.subscriber(), leaseTicks);
+        changeLog.subscribe(request.subscriber(), leaseTicks, context);
         OptionalLong start = changeLog.acknowledged(request.subscriber());
         answer(
             request,

@@ -30,6 +30,8 @@ final class ChangeLog {
   /** More batches than a shard writes in a millisecond. */
   private static final int SEQUENCES_A_MILLISECOND = 16;
 
+  private static final long LONGEST_LEAP = 1L << 40;
+
   /** The batch of the next write. */
   private static final class OpenBatch {
     final long previous;
@@ -120,6 +122,8 @@ final class ChangeLog {
   void append(ChangeBatch.Commit commit) {
     openBatch();
     open.commits.add(commit);
+    // Its operations may be far larger than what they write, and a reader takes a batch whole.
+    writePipeline.weigh(ShardRow.bytesOf(commit.part()));
   }
 
   /** Adds the batch to a write that is about to be sent with these dependencies. */
@@ -142,11 +146,11 @@ final class ChangeLog {
   }
 
   /** Does nothing if it is subscribed already, or if there is no room. */
-  void subscribe(long subscriber, int leaseTicks) {
+  void subscribe(long subscriber, int leaseTicks, Context context) {
     if (subscriptions.containsKey(subscriber) || subscriptions.size() >= MOST_SUBSCRIBERS) {
       return;
     }
-    leaveGapIfOff();
+    leaveGapIfOff(context);
     subscriptions.put(
         subscriber, new ShardRow.Subscription(subscriber, sequence, leaseTicks, 0, loggedBytes));
     logHead();
@@ -155,7 +159,7 @@ final class ChangeLog {
   /** Turns the feed on, or keeps it on. It begins with the batches that backups have kept. */
   void keepFeed(int ticks, boolean byReader, Context context) {
     if (feed == null) {
-      leaveGapIfOff();
+      leaveGapIfOff(context);
       skipSequences(context);
       feed = FeedRetention.after(trimmed).renewed(ticks, byReader, loggedBytes);
       beginSegment();
@@ -276,12 +280,23 @@ final class ChangeLog {
   }
 
   /**
-   * The gap stands for what was not logged, in case a reader asks for what follows an old batch.
+   * The gap stands for what was not logged, in case a reader asks for what follows an old batch. A
+   * cursor can name the gap's own number, so a log that was lost or has gone back must not come to
+   * the same one again.
    */
-  private void leaveGapIfOff() {
+  private void leaveGapIfOff(Context context) {
     if (!isOn()) {
-      trimmed = ++sequence;
+      sequence = unusedSequence(context);
+      trimmed = sequence;
     }
+  }
+
+  /** By the clock. If the log is ahead of that, a random leap takes its place. */
+  private long unusedSequence(Context context) {
+    long byClock = context.clockMillis() * SEQUENCES_A_MILLISECOND;
+    return byClock > sequence
+        ? byClock
+        : sequence + 1 + Math.floorMod(context.incarnation(), LONGEST_LEAP);
   }
 
   /** Disks that have gone back would give numbers out again, and a cursor from before would fit. */

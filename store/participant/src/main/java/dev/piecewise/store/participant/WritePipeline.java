@@ -314,7 +314,8 @@ final class WritePipeline {
     release(context);
   }
 
-  private void weigh(int moreBytes) {
+  /** Counts bytes towards the next write, which ends once it is large enough. */
+  void weigh(int moreBytes) {
     openBytes += moreBytes;
     bytes += moreBytes;
   }

@@ -61,6 +61,7 @@ final class Simulation {
   long expansionBytes;
 
   long mostHeldBytes;
+  long incarnation = 1;
   long evenShareBytes = Long.MAX_VALUE;
 
   /** The pairs of nodes between which every message is lost. */
@@ -259,7 +260,7 @@ final class Simulation {
 
     @Override
     public long incarnation() {
-      return 1;
+      return incarnation;
     }
 
     @Override

@@ -1,0 +1,137 @@
+package dev.piecewise.store.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.machine.Machine;
+import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.backup.Backup;
+import dev.piecewise.store.contracts.log.LogDependency;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Subtransaction;
+import dev.piecewise.store.contracts.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The numbers and sizes of one shard's batches. */
+class ChangeLogTest {
+  private static final Ref<Backup.Reply> READER = Backup.READER.at(2_000);
+  private static final Bytes KEY = Bytes.of("alice");
+  private static final int TICKS = 100;
+
+  private final SimulatedStore store =
+      new SimulatedStore(1, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
+  private final SteadyTable table = store.tables.getFirst();
+  private final List<Backup.Reply> replies = new ArrayList<>();
+
+  @BeforeEach
+  void listen() {
+    Machine<Object> reader = (reply, _) -> replies.add((Backup.Reply) reply);
+    store.simulation.add(reader, READER, List.of(Backup.READER));
+    pay();
+  }
+
+  @Test
+  void aBackupsCursorGivesWhatWasCommittedSince() {
+    long cursor = backUp();
+    pay();
+
+    var feed = (Backup.FeedChanges) readAfter(cursor);
+    assertThat(feed.changes().batches().stream().mapToInt(it -> it.commits().size()).sum()).isOne();
+  }
+
+  @Test
+  void butHasExpiredOnceTheShardHasLostItsDisks() {
+    long cursor = backUp();
+    pay();
+
+    recoverWith(Map.of());
+
+    assertThat(readAfter(cursor)).isEqualTo(new Backup.NotSubscribed());
+  }
+
+  @Test
+  void orHasGoneBackToBeforeTheBackupEvenIfItsNumbersAreAheadOfItsClock() {
+    long ahead = 1L << 50;
+    var head =
+        new ShardRow.ChangeLogHead(
+            new LogDependency(0, 1, 1, 1, 1), ahead, ahead, 0, List.of(), Optional.empty());
+    recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
+    long cursor = backUp();
+    pay();
+
+    recoverWith(Map.of(RowKeys.CHANGE_LOG_HEAD, head));
+
+    assertThat(readAfter(cursor)).isEqualTo(new Backup.NotSubscribed());
+  }
+
+  @Test
+  void aCursorAtTheOnlyBatchThatWasLostHasExpired() {
+    long start = backUp();
+    Map<Bytes, Object> survivor = Map.copyOf(table.rows);
+    pay();
+    long cursor = ((Backup.FeedChanges) readAfter(start)).last();
+
+    recoverWith(survivor);
+    pay();
+
+    assertThat(readAfter(cursor)).isEqualTo(new Backup.NotSubscribed());
+  }
+
+  @Test
+  void largeCommitsThatWriteLittleDoNotShareABatch() {
+    backUp();
+    var ops = new ArrayList<Op>(Collections.nCopies(7, new Op.Set(KEY, Bytes.wrap(new byte[1 << 20]))));
+    ops.add(new Op.Delete(KEY));
+
+    for (int count = 0; count < 9; count++) {
+      store.transact(List.of(new Subtransaction(Optional.empty(), ops)), _ -> {});
+    }
+    store.simulation.runFor(Duration.ofSeconds(1));
+
+    List<ShardRow.LoggedChanges> batches =
+        table.rows.values().stream()
+            .filter(ShardRow.LoggedChanges.class::isInstance)
+            .map(ShardRow.LoggedChanges.class::cast)
+            .toList();
+    assertThat(batches.stream().mapToInt(it -> it.batch().commits().size()).sum()).isEqualTo(9);
+    assertThat(batches.stream().map(ShardRow::approximateBytes)).allMatch(bytes -> bytes < 8 << 20);
+  }
+
+  private long backUp() {
+    long cursor = ((Backup.Subscribed) ask(new Backup.Subscribe(TICKS))).sequence();
+    ask(new Backup.ReadChanges(cursor, 1, TICKS));
+    ask(new Backup.Unsubscribe());
+    return cursor;
+  }
+
+  private void pay() {
+    store.run(new Op.Add(KEY, 10));
+  }
+
+  private void recoverWith(Map<Bytes, Object> rows) {
+    table.rows.clear();
+    table.rows.putAll(rows);
+    table.forcedAt++;
+    table.recoveryPoint++;
+    store.simulation.incarnation += 1_000_003;
+    table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+    store.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private Backup.Answer readAfter(long cursor) {
+    return ask(new Backup.ReadFeed(cursor, Backup.MOST_BYTES, TICKS, false));
+  }
+
+  private Backup.Answer ask(Backup.Query query) {
+    store.simulation.contextOf(READER).send(Backup.at(0, 0), new Backup.Request(1, 1, 0, query, READER));
+    store.simulation.runFor(Duration.ofMillis(100));
+    return replies.removeLast().answer();
+  }
+}
