@@ -105,9 +105,9 @@ final class Keyspace {
 
   Vote vote(PendingRequest request) {
     var mask = new VersionMask(lastLoss.name());
-    Subtransaction part = mask.unmask(request.subtransaction);
-    return mask.mask(
-        part, voteEvaluator.vote(part, request::cellOf, _ -> request.idRow().outcome()));
+    Subtransaction part = mask.unmask(request.judged());
+    Vote vote = voteEvaluator.vote(part, request::cellOf, _ -> request.idRow().outcome());
+    return mask.mask(part, vote, voteEvaluator);
   }
 
   /** Makes the writes of a request on which {@code voter} said yes, or of a share of its part. */

@@ -186,7 +186,7 @@ final class LargeValueLoader {
       return Set.of();
     }
     var rows = new LinkedHashSet<Bytes>();
-    for (Op op : VoteEvaluator.affordable(pendingRequest.subtransaction, rowCache::cell)) {
+    for (Op op : VoteEvaluator.affordable(pendingRequest.judged(), rowCache::cell)) {
       if (OpEvaluator.examines(op) && rowCache.isLarge(RowKeys.data(op.key()))) {
         rows.add(RowKeys.data(op.key()));
       }

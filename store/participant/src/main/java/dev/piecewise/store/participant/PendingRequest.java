@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.ops.Receipts;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.machine.Bytes;
@@ -169,6 +170,15 @@ final class PendingRequest implements RowTask {
 
   VersionedValue cellOf(Bytes key) {
     return rowOf(key).cell();
+  }
+
+  /** Its part as a vote looks at it. A few operations cannot read too much. */
+  Subtransaction judged() {
+    List<Op> ops = subtransaction.ops();
+    return ops.size() > OpEvaluator.MAX_READ_BYTES / OpEvaluator.MAX_VALUE_BYTES
+            && (subtransaction.claim().isPresent() || idElsewhere.isPresent())
+        ? new Subtransaction(subtransaction.claim(), Receipts.withoutNeedlessReads(ops, this::cellOf))
+        : subtransaction;
   }
 
   /**

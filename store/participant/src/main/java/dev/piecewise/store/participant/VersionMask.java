@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.Subtransaction;
@@ -25,8 +26,18 @@ record VersionMask(long lastLoss) {
             subtransaction.claim(), subtransaction.ops().stream().map(this::unmasked).toList());
   }
 
-  /** What the client is told of a vote on that. */
-  Vote mask(Subtransaction subtransaction, Vote vote) {
+  /**
+   * What the client is told of a vote on that. Nobody can tell whether a key was touched since a
+   * watch from before the loss, so that is refused, and not declined.
+   */
+  Vote mask(Subtransaction subtransaction, Vote vote, VoteEvaluator judge) {
+    if (lastLoss != 0
+        && vote instanceof Vote.Declined(int at, _)
+        && at < subtransaction.ops().size()
+        && subtransaction.ops().get(at) instanceof Op.IfVersion watch
+        && !judge.mayHaveGiven(watch.version())) {
+      return Vote.Refused.BUSY;
+    }
     if (lastLoss == 0 || !(vote instanceof Vote.Yes yes)) {
       return vote;
     }

@@ -327,7 +327,19 @@ class ReconciliationTest {
     store.run(new Op.Add(UPPER_KEY, 5_000));
     pass(1);
 
-    assertThat(ask(watch)).isInstanceOf(Vote.Declined.class);
+    assertThat(ask(watch)).isEqualTo(Vote.Refused.BUSY);
+  }
+
+  @Test
+  void afterALossOnlyAWatchWhoseKeyWasTouchedIsDeclined() {
+    found(1, Map.of(UPPER_KEY, VersionedValue.ABSENT.holding(Bytes.of("1"))));
+    Op earlier = watch(UPPER_KEY);
+    beginReign(77);
+    assertThat(ask(earlier)).isEqualTo(Vote.Refused.BUSY);
+
+    Op later = watch(UPPER_KEY);
+    store.run(new Op.Add(UPPER_KEY, 1));
+    assertThat(ask(later)).isInstanceOf(Vote.Declined.class);
   }
 
   @Test
@@ -392,7 +404,7 @@ class ReconciliationTest {
     pass(1);
     beginReign(77);
 
-    assertThat(ask(watch)).isInstanceOf(Vote.Declined.class);
+    assertThat(ask(watch)).isEqualTo(Vote.Refused.BUSY);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.piecewise.store.contracts.ops;
 
+import java.util.function.Function;
+import java.util.HashMap;
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -41,6 +43,26 @@ public final class Receipts {
       index--;
     }
     return index;
+  }
+
+  /**
+   * The operations of a transaction with an id, as they are judged. Once its receipt is sure to be
+   * too long, it is declined whatever the later reads give, so those read no value. Otherwise a
+   * limit on reading would make one of them false, ahead of an operation that truly is.
+   */
+  public static List<Op> withoutNeedlessReads(List<Op> ops, Function<Bytes, VersionedValue> store) {
+    var judged = new ArrayList<Op>(ops.size());
+    var leastLengths = new HashMap<Bytes, Integer>();
+    long leastBytes = 0;
+    for (Op op : ops) {
+      judged.add(op instanceof Op.Get && leastBytes > MAX_BYTES ? new Op.Exists(op.key()) : op);
+      if (op instanceof Op.Get) {
+        leastBytes += leastLengths.computeIfAbsent(op.key(), key -> store.apply(key).length());
+      } else if (OpEvaluator.mayWrite(op)) {
+        leastLengths.put(op.key(), op instanceof Op.Set set ? set.value().length() : 0);
+      }
+    }
+    return judged;
   }
 
   public static boolean fits(List<OpResult> receipt) {

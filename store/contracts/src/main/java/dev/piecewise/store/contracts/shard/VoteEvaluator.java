@@ -122,6 +122,12 @@ public record VoteEvaluator(long generation, int generationsKept, long expiredBe
     return !versionedValue.isPresent() && mayForget(versionedValue.version() >> WRITE_COUNT_BITS);
   }
 
+  /** Whether a number looks like a version. No key is written 2^32 times in one generation. */
+  public boolean mayHaveGiven(long version) {
+    long writes = version & ((1L << WRITE_COUNT_BITS) - 1);
+    return version >>> WRITE_COUNT_BITS <= generation && writes >> Integer.SIZE == 0;
+  }
+
   public VoteEvaluator older() {
     return new VoteEvaluator(generation + 1, generationsKept, expiredBelowMillis);
   }
