@@ -58,6 +58,12 @@ public interface Disk {
     write(List.of(new Put(key, value)));
   }
 
+  /**
+   * Says that no other disk has the writes so far. Once the next {@link #sync} has finished, their
+   * loss is reported as damage, and never taken for a write that a crash cut short.
+   */
+  default void markSoleCopy() {}
+
   /** Reminds once all the writes so far are durable. Syncs finish in the order they were asked. */
   void sync(Object reminder);
 }

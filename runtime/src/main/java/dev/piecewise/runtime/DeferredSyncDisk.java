@@ -22,6 +22,11 @@ record DeferredSyncDisk(Disk disk, MachineInstance owner) implements Disk {
   }
 
   @Override
+  public void markSoleCopy() {
+    disk.markSoleCopy();
+  }
+
+  @Override
   public void sync(Object reminder) {
     owner.runQueue.syncSharedLog(new LoopTask.Synced(owner, reminder));
   }

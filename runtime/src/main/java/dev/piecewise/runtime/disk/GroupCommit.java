@@ -40,7 +40,7 @@ final class GroupCommit {
   /** Where some bytes were put. */
   record Place(LogBlock block, int offset) {}
 
-  private record Batch(LogBlock block, int writes, long oldestNeeded, List<Runnable> waiters) {}
+  private record Batch(LogBlock block, int writes, long oldestNeeded, boolean recordsEnd, List<Runnable> waiters) {}
 
   private final SegmentFiles segmentFiles;
   private final Duration syncDelay;
@@ -54,6 +54,7 @@ final class GroupCommit {
   private List<Runnable> waiters = new ArrayList<>();
   private int writes;
   private long oldestNeeded;
+  private boolean recordsEnd;
   private boolean closing;
   private volatile boolean congested;
 
@@ -93,6 +94,11 @@ final class GroupCommit {
     change(() -> waiters.add(done));
   }
 
+  /** Has the {@link SyncedEnd} pass all that was appended so far, before any later waiter runs. */
+  void recordEndAtNextSync() {
+    change(() -> recordsEnd = true);
+  }
+
   /** Later blocks say that the segments before this one are not needed. */
   void needOnlyFrom(long sequence) {
     change(() -> oldestNeeded = sequence);
@@ -115,6 +121,9 @@ final class GroupCommit {
         write(batch);
         onSync.accept(System.nanoTime() - startNanos);
         vouched = !hasWrites;
+      }
+      if (batch.recordsEnd()) {
+        segmentFiles.recordEnd();
       }
       batch.waiters().forEach(Runnable::run);
       if (segmentFiles.newestIsFull()) {
@@ -155,8 +164,9 @@ final class GroupCommit {
       }
       // An empty block borrows the spare buffer, since it may not be written and give one back.
       var batch =
-          new Batch(hasWrites ? open : new LogBlock(spareBuffer), writes, oldestNeeded, waiters);
+          new Batch(hasWrites ? open : new LogBlock(spareBuffer), writes, oldestNeeded, recordsEnd, waiters);
       writes = 0;
+      recordsEnd = false;
       if (hasWrites) {
         open = new LogBlock(spareBuffer);
       }

@@ -56,6 +56,11 @@ record LogDisk(
   }
 
   @Override
+  public void markSoleCopy() {
+    log.recordEndAtNextSync();
+  }
+
+  @Override
   public void sync(Object reminder) {
     log.sync(() -> synced.accept(reminder));
   }

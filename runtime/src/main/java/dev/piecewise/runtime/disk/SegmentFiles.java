@@ -38,6 +38,7 @@ final class SegmentFiles {
   private final Path folder;
   private final long segmentBytes;
   private final String claim;
+  private final SyncedEnd syncedEnd;
   private final Deque<Segment> chain = new ConcurrentLinkedDeque<>();
   private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
 
@@ -45,6 +46,7 @@ final class SegmentFiles {
     this.folder = folder;
     segmentBytes = settings.segmentBytes();
     claim = settings.claim();
+    syncedEnd = new SyncedEnd(folder);
   }
 
   /**
@@ -54,7 +56,8 @@ final class SegmentFiles {
    * <p>A last block that seems torn may have been synced and then damaged. So the owners whose
    * writes in it are all intact keep them, in the first block of the new segment.
    *
-   * @throws DamagedDisk if any block but the very last is missing or has changed
+   * @throws DamagedDisk if a block is missing or has changed, unless it is the very last, and
+   *     beyond the {@link SyncedEnd}
    */
   void recover(BiConsumer<LogBlock, ByteBuffer> replay) throws IOException {
     DurableFiles.create(folder);
@@ -129,6 +132,10 @@ final class SegmentFiles {
     if (damage != null) {
       throw damage;
     }
+    syncedEnd.read();
+    if (chain.isEmpty() && syncedEnd.isKnown()) {
+      throw new DamagedDisk("every log segment in " + folder + " is missing");
+    }
   }
 
   /** Returns what is left of a last block that may be torn, if anything, without replaying it. */
@@ -147,7 +154,7 @@ final class SegmentFiles {
             break;
           }
           block = segment.readDamaged();
-          if (next == null && !segment.hasLaterBlock()) {
+          if (next == null && !syncedEnd.isBeyond(segment) && !segment.hasLaterBlock()) {
             if (oldest().sequence() <= oldestNeeded) {
               return block;
             }
@@ -186,6 +193,11 @@ final class SegmentFiles {
 
   Segment newest() {
     return chain.getLast();
+  }
+
+  /** The newest must be synced. */
+  void recordEnd() throws IOException {
+    syncedEnd.renew(newest());
   }
 
   boolean newestIsFull() {
@@ -296,6 +308,7 @@ final class SegmentFiles {
   }
 
   void close() throws IOException {
+    syncedEnd.close();
     for (Segment segment : chain) {
       segment.close();
     }

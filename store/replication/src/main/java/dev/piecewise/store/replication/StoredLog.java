@@ -406,6 +406,9 @@ final class StoredLog {
   void sync(Disk disk) {
     if (last > (syncing.isEmpty() ? durable : syncing.getLast())) {
       syncing.add(last);
+      if (members().everyone().size() == 1) {
+        disk.markSoleCopy();
+      }
       disk.sync(ReplicaTimer.Plain.ENTRIES_SYNCED);
     }
   }

@@ -1,0 +1,88 @@
+package dev.piecewise.runtime.disk;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * A file beside the segments that says how far the log was synced, at least. The log's own end
+ * cannot tell: a last block that was damaged or cut off looks like one that a crash tore. It costs
+ * a second sync, so it is renewed only for writes that have no other copy.
+ *
+ * <pre>
+ * segment(8) offset(8) checksum(4)
+ * </pre>
+ */
+final class SyncedEnd implements AutoCloseable {
+  static final String NAME = "synced-end";
+
+  private static final int CHECKSUM_AT = 2 * Long.BYTES;
+  private static final int BYTES = CHECKSUM_AT + Integer.BYTES;
+
+  private final Path path;
+  private long sequence = -1;
+  private long offset;
+
+  /** Null until it is first renewed. */
+  private FileChannel file;
+
+  SyncedEnd(Path folder) {
+    path = folder.resolve(NAME);
+  }
+
+  /** A file that a crash tore says nothing. The block that it was to name is whole. */
+  void read() throws IOException {
+    if (Files.exists(path) && Files.size(path) == BYTES) {
+      byte[] bytes = Files.readAllBytes(path);
+      var fields = ByteBuffer.wrap(bytes);
+      if (fields.getInt(CHECKSUM_AT) == checksum(bytes)) {
+        sequence = fields.getLong();
+        offset = fields.getLong();
+      }
+    }
+  }
+
+  /** Whether something was synced after the place up to which a segment has been read. */
+  boolean isBeyond(Segment segment) {
+    return sequence > segment.sequence()
+        || (sequence == segment.sequence() && offset > segment.end());
+  }
+
+  /** The segment must be synced, or a torn block would pass for damage. */
+  void renew(Segment newest) throws IOException {
+    var bytes = new byte[BYTES];
+    var fields = ByteBuffer.wrap(bytes).putLong(newest.sequence()).putLong(newest.end());
+    fields.putInt(checksum(bytes)).flip();
+    if (file == null) {
+      DurableFiles.replace(path, bytes);
+      file = FileChannel.open(path, WRITE);
+      return;
+    }
+    while (fields.hasRemaining()) {
+      file.write(fields, fields.position());
+    }
+    file.force(false);
+  }
+
+  boolean isKnown() {
+    return sequence >= 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private static int checksum(byte[] bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, CHECKSUM_AT);
+    return (int) checksum.getValue();
+  }
+}
