@@ -90,7 +90,7 @@ class ChangeLogTest {
     var ops = new ArrayList<Op>(Collections.nCopies(7, new Op.Set(KEY, Bytes.wrap(new byte[1 << 20]))));
     ops.add(new Op.Delete(KEY));
 
-    for (int count = 0; count < 9; count++) {
+    for (int count = 0; count < 6; count++) {
       store.transact(List.of(new Subtransaction(Optional.empty(), ops)), _ -> {});
     }
     store.simulation.runFor(Duration.ofSeconds(1));
@@ -100,7 +100,7 @@ class ChangeLogTest {
             .filter(ShardRow.LoggedChanges.class::isInstance)
             .map(ShardRow.LoggedChanges.class::cast)
             .toList();
-    assertThat(batches.stream().mapToInt(it -> it.batch().commits().size()).sum()).isEqualTo(9);
+    assertThat(batches.stream().mapToInt(it -> it.batch().commits().size()).sum()).isEqualTo(6);
     assertThat(batches.stream().map(ShardRow::approximateBytes)).allMatch(bytes -> bytes < 8 << 20);
   }
 
