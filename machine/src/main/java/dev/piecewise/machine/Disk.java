@@ -1,5 +1,6 @@
 package dev.piecewise.machine;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +36,26 @@ public interface Disk {
 
   /** The first {@code limit} rows from {@code from} up to but not including {@code to}. */
   List<Row> scan(Bytes from, Bytes to, int limit);
+
+  /**
+   * Shows the rows of a range in order, for as long as {@code wantsMore} answers true. It reads
+   * none beyond those, so it suits a caller that cannot know their sizes beforehand.
+   */
+  default void scanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore) {
+    List<Row> next = scan(from, to, 1);
+    while (!next.isEmpty() && wantsMore.test(next.getFirst())) {
+      next = scan(next.getFirst().key().concat(Bytes.wrap(new byte[1])), to, 1);
+    }
+  }
+
+  /**
+   * The same, unless it would hold up the thread by passing over very many deleted rows. Then it
+   * stops, returns false, starts to clear them away, and soon reminds.
+   */
+  default boolean tryToScanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore, Object reminder) {
+    scanWhile(from, to, wantsMore);
+    return true;
+  }
 
   /** Makes the changes in order, as one write. */
   void write(List<? extends Change> changes);

@@ -1,5 +1,8 @@
 package dev.piecewise.runtime.disk;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import java.util.List;
@@ -25,7 +28,21 @@ record RocksDisk(RocksRows rows, Consumer<Object> flusher, Consumer<Object> remi
 
   @Override
   public List<Row> scan(Bytes from, Bytes to, int limit) {
-    return rows.scan(from, to, limit);
+    var found = new ArrayList<Row>();
+    if (limit > 0) {
+      scanWhile(from, to, row -> found.add(row) && found.size() < limit);
+    }
+    return Collections.unmodifiableList(found);
+  }
+
+  @Override
+  public void scanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore) {
+    rows.scan(from, to, wantsMore, null);
+  }
+
+  @Override
+  public boolean tryToScanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore, Object reminder) {
+    return rows.scan(from, to, wantsMore, () -> reminders.accept(reminder));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.piecewise.runtime.disk;
 
+import org.rocksdb.Status;
+import java.util.function.Predicate;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
@@ -35,6 +37,12 @@ final class RocksRows {
 
   /** A scan looks at many rows of the open table, so scans that keep coming have it spilled. */
   private static final int MOST_SCANNED_BYTES = 8 << 20;
+
+  /** A scan that passes over more of RocksDB's tombstones, for a few ms, has them compacted. */
+  private static final int TOLERATED_DELETIONS = 10_000;
+
+  /** One that meets so many dead entries in a row does not go on. */
+  private static final int MOST_SKIPPED_ROWS = 100_000;
 
   private static final Bytes LAST_LETTER = Bytes.wrap(new byte[] {(byte) 0xff});
 
@@ -147,9 +155,14 @@ final class RocksRows {
     return value != null || family() != null ? value : RocksReader.ABSENT;
   }
 
-  synchronized List<Disk.Row> scan(Bytes from, Bytes to, int limit) {
-    if (from.compareTo(to) >= 0 || limit == 0) {
-      return List.of();
+  /**
+   * As {@link Disk#tryToScanWhile}.
+   *
+   * @param later null if it must go on, however long that takes
+   */
+  synchronized boolean scan(Bytes from, Bytes to, Predicate<Disk.Row> wantsMore, Runnable later) {
+    if (from.compareTo(to) >= 0) {
+      return true;
     }
     deferCounter();
     index();
@@ -157,26 +170,35 @@ final class RocksRows {
     var tables = new ArrayList<>(sealed);
     tables.addFirst(open);
     ColumnFamilyHandle family = family();
-    var rows = new ArrayList<Disk.Row>();
+    long deletionsBefore = shared.reclaimer.deletionsPassed();
+    Bytes reached = from;
     try (var bound = new Slice(to.unwrap());
-        var options = new ReadOptions();
+        var options = new ReadOptions().setMaxSkippableInternalKeys(later == null ? 0 : MOST_SKIPPED_ROWS);
         RocksIterator stored =
             family == null
                 ? null
                 : shared.families.database.newIterator(
                     family, options.setIterateUpperBound(bound))) {
-      for (var scan = new RocksScan(tables, stored, from, to);
-          rows.size() < limit && scan.next(); ) {
-        rows.add(new Disk.Row(scan.key(), shared.codec.decode(scan.value())));
+      var scan = new RocksScan(tables, stored, from, to);
+      for (boolean more = true; more && scan.next(); ) {
+        reached = scan.key();
+        more = wantsMore.test(new Disk.Row(reached, shared.codec.decode(scan.value())));
       }
     } catch (RocksDBException e) {
-      throw RocksStore.failure(e);
+      if (later == null || e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw RocksStore.failure(e);
+      }
+      shared.reclaimer.await(new SpaceReclaimer.Scanned(family, from, reached, to), later);
+      return false;
+    }
+    if (shared.reclaimer.deletionsPassed() - deletionsBefore > TOLERATED_DELETIONS) {
+      shared.reclaimer.clear(new SpaceReclaimer.Scanned(family, from, reached, to));
     }
     scannedBytes += open.bytesAround(from, to);
     if (scannedBytes >= MOST_SCANNED_BYTES) {
       seal();
     }
-    return Collections.unmodifiableList(rows);
+    return true;
   }
 
   synchronized void write(PackedChanges changes) {

@@ -1,5 +1,12 @@
 package dev.piecewise.runtime.disk;
 
+import java.time.Duration;
+import java.util.stream.LongStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.ArrayList;
+import java.io.IOException;
+import dev.piecewise.runtime.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
@@ -35,6 +42,58 @@ class SpaceReclaimerTest {
       assertThat(bytesInTables()).isLessThan(60L * ROW_BYTES);
       assertThat(kept.scan(Bytes.EMPTY, BEYOND_EVERY_KEY, 100)).hasSize(30);
     }
+  }
+
+  @Test
+  void aScanOfAnEmptiedRangeIsPutOffUntilItsTombstonesAreGone() throws Exception {
+    try (DiskStore store = openWithLargeBuffers()) {
+      var reminders = new LinkedBlockingQueue<>();
+      Disk disk = store.disk("outbox", reminders::add);
+      fillAndEmpty(store, disk, 150_000);
+
+      var rows = new ArrayList<Disk.Row>();
+      assertThat(disk.tryToScanWhile(Bytes.EMPTY, BEYOND_EVERY_KEY, rows::add, "again")).isFalse();
+      int waits = 0;
+      do {
+        assertThat(reminders.poll(60, TimeUnit.SECONDS)).isEqualTo("again");
+        assertThat(++waits).isLessThan(60);
+      } while (!disk.tryToScanWhile(Bytes.EMPTY, BEYOND_EVERY_KEY, rows::add, "again"));
+      assertThat(rows).containsExactly(new Disk.Row(Bytes.ofLong(150_000), 150_000L));
+    }
+  }
+
+  @Test
+  void fewerTombstonesGoOnceAScanHasPassedOverThem() throws Exception {
+    try (DiskStore store = openWithLargeBuffers()) {
+      Disk disk = store.disk("outbox", _ -> {});
+      fillAndEmpty(store, disk, 30_000);
+      long before = bytesInTables();
+
+      assertThat(disk.scan(Bytes.EMPTY, BEYOND_EVERY_KEY, 10)).hasSize(1);
+
+      Instant deadline = Instant.now().plusSeconds(60);
+      while (bytesInTables() >= before / 10 && Instant.now().isBefore(deadline)) {
+        Thread.sleep(10);
+      }
+      assertThat(bytesInTables()).isLessThan(before / 10);
+    }
+  }
+
+  /** So that no compaction begins by itself. */
+  private DiskStore openWithLargeBuffers() throws IOException {
+    return new RocksStore(
+        folder,
+        new RocksStore.Settings(256 << 20, 256 << 20, Duration.ofMillis(5), "test"),
+        Codec.of(List.of(), List.of()),
+        Throwable::printStackTrace);
+  }
+
+  /** Leaves one row, behind those that it deletes. */
+  private static void fillAndEmpty(DiskStore store, Disk disk, long rows) {
+    LongStream.rangeClosed(0, rows).forEach(row -> disk.put(Bytes.ofLong(row), row));
+    store.awaitSync();
+    LongStream.range(0, rows).forEach(row -> disk.write(List.of(new Disk.Delete(Bytes.ofLong(row)))));
+    store.awaitSync();
   }
 
   private static Disk fill(Disk disk, int rows) {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.table;
 
+import java.util.Optional;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
@@ -29,9 +30,6 @@ public final class StoredTable {
   private static final Bytes COPIED_KEY = Table.END.concat(Bytes.of("copied"));
 
   private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
-
-  /** Values may be a megabyte each, and their sizes are unknown until they are read. */
-  private static final int ROWS_PER_SCAN = 64;
 
   private long position;
   private long stamp;
@@ -76,9 +74,7 @@ public final class StoredTable {
   List<Disk.Row> answer(Table.Query query, Disk disk) {
     return switch (query) {
       case Table.Scan scan ->
-          scan.bytes() == Table.Scan.ANY_SIZE
-              ? disk.scan(scan.from(), scan.to(), scan.limit())
-              : page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
+page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {
@@ -92,28 +88,43 @@ public final class StoredTable {
     };
   }
 
-  /** Reads in growing steps, each of about as many rows as there seems to be room for. */
+  /** Empty if the disk has put the scan off, and will remind. */
+  Optional<List<Disk.Row>> tryToAnswer(Table.Scan scan, Object reminder, Disk disk) {
+    var page = new Page(scan.limit(), scan.bytes());
+    return page.isFull() || disk.tryToScanWhile(scan.from(), scan.to(), page::take, reminder)
+        ? Optional.of(page.rows)
+        : Optional.empty();
+  }
+
   private static List<Disk.Row> page(Bytes from, Bytes to, int limit, long mostBytes, Disk disk) {
-    var rows = new ArrayList<Disk.Row>();
-    long bytes = 0;
-    for (int step = 1; step > 0; ) {
-      List<Disk.Row> scanned = disk.scan(after(rows, from), to, step);
-      for (Disk.Row row : scanned) {
-        rows.add(row);
-        bytes += SizeEstimates.of(row.key(), row.value());
-        if (bytes >= mostBytes) {
-          return rows;
-        }
-      }
-      if (scanned.size() < step) {
-        break;
-      }
-      long fitting = (mostBytes - bytes) * rows.size() / Math.max(1, bytes) + 1;
-      step =
-          (int)
-              Math.min(Math.min(fitting, 8L * step), Math.min(ROWS_PER_SCAN, limit - rows.size()));
+    var page = new Page(limit, mostBytes);
+    if (!page.isFull()) {
+      disk.scanWhile(from, to, page::take);
     }
-    return rows;
+    return page.rows;
+  }
+
+  /** Ends with the row that fills it. A row may have many megabytes, so none is read on a guess. */
+  private static final class Page {
+    final List<Disk.Row> rows = new ArrayList<>();
+    private final int limit;
+    private long bytesLeft;
+
+    Page(int limit, long mostBytes) {
+      this.limit = limit;
+      bytesLeft = mostBytes;
+    }
+
+    boolean isFull() {
+      return rows.size() >= limit || (bytesLeft <= 0 && !rows.isEmpty());
+    }
+
+    /** Returns whether there is room for more. */
+    boolean take(Disk.Row row) {
+      rows.add(row);
+      bytesLeft -= SizeEstimates.of(row.key(), row.value());
+      return !isFull();
+    }
   }
 
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */

@@ -1,5 +1,7 @@
 package dev.piecewise.store.table;
 
+import dev.piecewise.machine.Disk;
+import java.util.Optional;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
@@ -17,8 +19,8 @@ import java.util.List;
  * the rest, and would answer from a table that never existed.
  */
 final class TableLeader {
-  /** Reminds that a read will not hold up the other machines of this thread. */
-  record Prefetched(Table.Read read) {}
+  /** Reminds that a query will not hold up the other machines of this thread. */
+  record Prefetched(Table.Query read) {}
 
   /** The id of the reign's own confirmation. The client's come after it. */
   private static final long PROOF = 1;
@@ -33,8 +35,11 @@ final class TableLeader {
   /** No longer than the client's window of unanswered queries. */
   private final List<Table.Query> waiting = new ArrayList<>();
 
-  /** Those of them whose rows are being brought into memory. */
+  /** Those of them whose rows are being brought into memory, or cleared of deleted ones. */
   private final List<Table.Query> prefetching = new ArrayList<>();
+
+  /** Whether the first that waits is a scan that has been put off, which happens only once. */
+  private boolean firstWasPutOff;
 
   TableLeader(long number, LeadershipStart start, Context context) {
     this.number = number;
@@ -112,15 +117,25 @@ final class TableLeader {
     }
   }
 
-  void prefetched(Table.Read read, StoredTable table, Context context) {
+  void prefetched(Table.Query read, StoredTable table, Context context) {
     prefetching.remove(read);
     answerInOrder(table, context);
   }
 
   private void answerInOrder(StoredTable table, Context context) {
     while (proven && !waiting.isEmpty() && !prefetching.contains(waiting.getFirst())) {
-      Table.Query query = waiting.removeFirst();
-      reply(new Table.Rows(number, query.id(), table.answer(query, context.disk())), context);
+      Table.Query query = waiting.getFirst();
+      Optional<List<Disk.Row>> rows =
+          query instanceof Table.Scan scan && !firstWasPutOff
+              ? table.tryToAnswer(scan, new Prefetched(scan), context.disk())
+              : Optional.of(table.answer(query, context.disk()));
+      firstWasPutOff = rows.isEmpty();
+      if (firstWasPutOff) {
+        prefetching.add(query);
+      } else {
+        waiting.removeFirst();
+        reply(new Table.Rows(number, query.id(), rows.get()), context);
+      }
     }
   }
 

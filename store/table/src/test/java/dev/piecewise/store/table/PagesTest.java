@@ -11,6 +11,19 @@ import org.junit.jupiter.api.Test;
 /** A client takes a short page for the end of its range, so a split would lose the rest. */
 class PagesTest {
   @Test
+  void largeRowsBehindSmallOnesAreNotReadOnAGuess() {
+    var disk = new DrivenReplica(0, TableSettings.savingEvery(1_000));
+    Bytes large = Bytes.wrap(new byte[8 << 20]);
+    for (int row = 0; row < 100; row++) {
+      disk.put(Bytes.ofLong(row), row < 9 ? Bytes.EMPTY : large);
+    }
+
+    new StoredTable().answer(new Table.Scan(1, 0, Bytes.EMPTY, Table.END, 4_096, 512 << 10), disk);
+
+    assertThat(disk.rowsScanned()).isEqualTo(10);
+  }
+
+  @Test
   void aScanThatIsBoundedInBytesEndsJustWhereTheModelSays() {
     var random = new Random(1);
     var disk = new DrivenReplica(0, TableSettings.savingEvery(1_000));

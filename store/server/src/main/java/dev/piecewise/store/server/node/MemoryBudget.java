@@ -1,5 +1,7 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.runtime.MemoryPool;
 
@@ -9,8 +11,15 @@ import dev.piecewise.runtime.MemoryPool;
  * heap is for the logs, the tables and the collector.
  */
 final class MemoryBudget {
-  /** The largest request has to fit, however small the heap. */
-  private static final long LEAST_BYTES = 48 << 20;
+  /** What one part carries, what it examines or writes, and what it reads, with some overhead. */
+  private static final long LARGEST_PART_BYTES =
+      RequestLimits.TRANSACTION_BYTES
+          + Math.max(VoteEvaluator.MAX_EXAMINED_BYTES, VoteEvaluator.MAX_WRITTEN_BYTES)
+          + OpEvaluator.MAX_READ_BYTES
+          + 256L * RequestLimits.TRANSACTION_OPS;
+
+  /** That has to fit, however small the heap. */
+  private static final long LEAST_BYTES = MemoryPool.sizeFor(LARGEST_PART_BYTES);
 
   /** For the requests and replies of all connections. */
   final long clientBytes;
