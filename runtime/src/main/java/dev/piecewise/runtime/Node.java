@@ -161,9 +161,19 @@ public final class Node implements AutoCloseable {
       Function<Ref<M>, Machine<? super M>> factory,
       Interface<M> face,
       Interface<?>... others) {
+    return attach(beside, Map.of(), factory, face, others);
+  }
+
+  /** The same for a machine that draws on these pools. */
+  public <M> Ref<M> attach(
+      Ref<?> beside,
+      Map<String, MemoryPool> pools,
+      Function<Ref<M>, Machine<? super M>> factory,
+      Interface<M> face,
+      Interface<?>... others) {
     RunQueue runQueue = running(beside).runQueue;
     MachineBinding machineBinding =
-        MachineBinding.of(self -> factory.apply(self.as(face)), face, others);
+        MachineBinding.of(self -> factory.apply(self.as(face)), face, others).drawingOn(pools);
     MachineInstance machineInstance = machineRegistry.createFresh(machineBinding, runQueue);
     launch(machineInstance);
     return machineInstance.address.as(face);

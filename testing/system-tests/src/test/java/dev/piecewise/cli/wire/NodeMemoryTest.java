@@ -44,6 +44,51 @@ class NodeMemoryTest {
     }
   }
 
+  @Test
+  void hundredsOfSmallTransactionsThatEachBuildMegabytesKillNoNode(@TempDir Path dir) throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("cluster"), 1, SHARDS)) {
+      cluster.kill(0);
+      startWithSmallHeap(dir.resolve("cluster"));
+      cluster.awaitHealthy();
+      var clients = new ArrayList<RawClient>();
+      try {
+        for (int number = 0; number < 400; number++) {
+          clients.add(new RawClient(cluster.port(0)));
+        }
+        for (int round = 0; round < 3; round++) {
+          for (RawClient client : clients) {
+            queueRenames(client, 7);
+          }
+          for (RawClient client : clients) {
+            client.send(List.of(List.of("EXEC")));
+          }
+          for (RawClient client : clients) {
+            assertThat(client.reply()).matches("(?s)(\\*14|-REFUSED|-INDOUBT).*");
+          }
+        }
+        RawClient last = clients.getLast();
+        Exchange rename =
+            () -> {
+              queueRenames(last, 1);
+              return last.call("EXEC");
+            };
+        assertThat(settled(rename)).startsWith("*2\r\n");
+      } finally {
+        for (RawClient client : clients) {
+          client.close();
+        }
+      }
+    }
+  }
+
+  private static void queueRenames(RawClient client, int count) throws IOException {
+    client.call("MULTI");
+    for (int number = 0; number < count; number++) {
+      client.call("SETRANGE", "{r}from", Integer.toString((1 << 20) - 1), "x");
+      client.call("RENAME", "{r}from", "{r}to");
+    }
+  }
+
   private interface Exchange {
     String reply() throws IOException;
   }

@@ -66,7 +66,8 @@ public final class OpEvaluator {
     return byKey == null ? 0 : byKey.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
-  static boolean patches(Op op) {
+  /** Whether an operation changes a part of a value, and so rewrites all of it. */
+  public static boolean patches(Op op) {
     return op instanceof Op.Append || op instanceof Op.SetRange;
   }
 

@@ -25,6 +25,9 @@ import java.util.Optional;
  * <p>Serves {@link SocketProtocol#CONNECTION} and {@link Store#CLIENT}.
  */
 public final class Connection implements Machine<Object> {
+  /** The pool for the values that a node's connections build for their transactions. */
+  public static final String MEMORY = "built values";
+
   private static final long JOB_TAG = -1;
 
   private final Ref<Store.Request> coordinator;
@@ -45,6 +48,7 @@ public final class Connection implements Machine<Object> {
   private ConnectionJob connectionJob;
 
   private boolean jobAwaitsAnswer;
+  private boolean jobHoldsMemory;
 
   public Connection(
       Ref<SocketProtocol.Output> socket,
@@ -82,7 +86,7 @@ public final class Connection implements Machine<Object> {
       case Store.Reply(_, CommandResult commandResult) -> {
         Require.ofSender(jobAwaitsAnswer, "a request is answered once");
         jobAwaitsAnswer = false;
-        settle(commandResult);
+        settle(commandResult, context);
         if (connectionJob instanceof SingleCallJobs.AllKeys) {
           // Its work grows with the cluster, so each page has a time of its own.
           deadlines.restart();
@@ -99,7 +103,7 @@ public final class Connection implements Machine<Object> {
       if (connectionJob != null) {
         pursueJob(context);
       } else if (multiQueue != null) {
-        beginInsideMulti(waiting.removeFirst());
+        beginInsideMulti(waiting.removeFirst(), context);
       } else {
         begin(waiting.removeFirst(), context);
       }
@@ -159,7 +163,7 @@ public final class Connection implements Machine<Object> {
     };
   }
 
-  private void beginInsideMulti(Call call) {
+  private void beginInsideMulti(Call call, Context context) {
     if (call != Call.Control.EXEC && call != Call.Control.DISCARD) {
       replyQueue.add(multiQueue.queue(call));
       return;
@@ -174,27 +178,40 @@ public final class Connection implements Machine<Object> {
     } else if (multiQueue.isRefused()) {
       replyQueue.add(ErrorReplies.REFUSED);
     } else {
-      connectionJob =
-          new ExecJob(watches.conditions(), multiQueue.calls(), settings.spareGuesses());
+      beginIfThereIsRoom(new ExecJob(watches.conditions(), multiQueue.calls(), settings.spareGuesses()), context);
     }
     multiQueue = null;
     watches.clear();
   }
 
+  private void beginIfThereIsRoom(ExecJob job, Context context) {
+    long bytes = job.builtBytes();
+    if (bytes > 0 && !context.tryToReserve(MEMORY, bytes)) {
+      replyQueue.add(ErrorReplies.REFUSED);
+    } else {
+      connectionJob = job;
+      jobHoldsMemory = bytes > 0;
+    }
+  }
+
   private void pursueJob(Context context) {
     Command request = connectionJob.request();
     if (request instanceof Command.Run(List<Op> ops) && ops.isEmpty()) {
-      settle(new CommandResult.Committed(List.of()));
+      settle(new CommandResult.Committed(List.of()), context);
     } else {
       jobAwaitsAnswer = true;
       ask(JOB_TAG, request, true, context);
     }
   }
 
-  private void settle(CommandResult commandResult) {
+  private void settle(CommandResult commandResult, Context context) {
     connectionJob.take(commandResult).forEach(replyQueue::add);
     if (!connectionJob.goesOn()) {
       connectionJob = null;
+      if (jobHoldsMemory) {
+        jobHoldsMemory = false;
+        context.nowHolds(MEMORY, 0);
+      }
     }
   }
 

@@ -60,6 +60,11 @@ final class ExecJob implements ConnectionJob {
     return job;
   }
 
+  /** At most how many bytes its requests have that the client did not send, nor the store. */
+  long builtBytes() {
+    return renames.reads().isEmpty() ? 0 : Renames.builtBytes(calls);
+  }
+
   @Override
   public Command request() {
     if (renames.mustRead()) {

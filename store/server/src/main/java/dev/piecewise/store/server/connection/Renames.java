@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.connection;
 
+import java.util.HashSet;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
@@ -47,6 +48,23 @@ final class Renames {
         new Op.Get(rename.from()),
         new Op.Version(rename.to()),
         new Op.Exists(rename.to()));
+  }
+
+  /**
+   * At most how many bytes a plan builds. A value that is only moved is not copied, but one that is
+   * patched first is, though the request may be tiny and the key absent.
+   */
+  static long builtBytes(List<Call> calls) {
+    var patched = new HashSet<Bytes>();
+    long values = 0;
+    for (Call call : calls) {
+      if (call instanceof Call.Data data) {
+        data.ops().stream().filter(OpEvaluator::patches).forEach(op -> patched.add(op.key()));
+      } else if (call instanceof Call.Rename rename && patched.contains(rename.from())) {
+        values++;
+      }
+    }
+    return Math.min(values * OpEvaluator.MAX_VALUE_BYTES, RequestLimits.TRANSACTION_BYTES);
   }
 
   boolean mustRead() {

@@ -1,5 +1,8 @@
 package dev.piecewise.store.server.frontend;
 
+import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.runtime.MemoryPool;
+import java.util.Map;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.Uptime;
@@ -44,6 +47,7 @@ public final class RespServer implements AutoCloseable {
   private final Monitor monitor;
   private final List<Ref<Store.Request>> coordinators;
   private final ClientRegistry clientRegistry;
+  private final MemoryPool builtValues;
   private final ClientSocket.Shared shared;
   private final PauseDetector pauses = new PauseDetector(Uptime.SYSTEM, this::afterPause);
   private final List<Future<?>> pauseChecks = new ArrayList<>();
@@ -66,6 +70,10 @@ public final class RespServer implements AutoCloseable {
     this.node = node;
     this.monitor = monitor;
     this.coordinators = List.copyOf(coordinators);
+    builtValues =
+        new MemoryPool(
+            Math.max(
+                MemoryPool.sizeFor(RequestLimits.TRANSACTION_BYTES), settings.clientMemoryBytes() / 2));
     this.clientRegistry =
         new ClientRegistry(
             settings.maxClients(), settings.clientMemoryBytes(), monitor, settings.access());
@@ -173,6 +181,7 @@ public final class RespServer implements AutoCloseable {
     Ref<SocketProtocol.Input> connection =
         node.attach(
             coordinator,
+            Map.of(Connection.MEMORY, builtValues),
             _ ->
                 new MeteredConnection(
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD),
