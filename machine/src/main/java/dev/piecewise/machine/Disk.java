@@ -1,8 +1,8 @@
 package dev.piecewise.machine;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A machine's ordered store of values. Reads see every earlier write at once. A crash keeps what

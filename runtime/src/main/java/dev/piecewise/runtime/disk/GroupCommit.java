@@ -40,7 +40,8 @@ final class GroupCommit {
   /** Where some bytes were put. */
   record Place(LogBlock block, int offset) {}
 
-  private record Batch(LogBlock block, int writes, long oldestNeeded, boolean recordsEnd, List<Runnable> waiters) {}
+  private record Batch(
+      LogBlock block, int writes, long oldestNeeded, boolean recordsEnd, List<Runnable> waiters) {}
 
   private final SegmentFiles segmentFiles;
   private final Duration syncDelay;
@@ -164,7 +165,12 @@ final class GroupCommit {
       }
       // An empty block borrows the spare buffer, since it may not be written and give one back.
       var batch =
-          new Batch(hasWrites ? open : new LogBlock(spareBuffer), writes, oldestNeeded, recordsEnd, waiters);
+          new Batch(
+              hasWrites ? open : new LogBlock(spareBuffer),
+              writes,
+              oldestNeeded,
+              recordsEnd,
+              waiters);
       writes = 0;
       recordsEnd = false;
       if (hasWrites) {

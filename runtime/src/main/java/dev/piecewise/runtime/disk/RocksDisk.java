@@ -1,12 +1,12 @@
 package dev.piecewise.runtime.disk;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One machine's view of the node's RocksDB.

@@ -1,7 +1,5 @@
 package dev.piecewise.runtime.disk;
 
-import org.rocksdb.Status;
-import java.util.function.Predicate;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
@@ -9,7 +7,6 @@ import dev.piecewise.runtime.codec.Encoder;
 import dev.piecewise.runtime.codec.PackedChanges;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -17,12 +14,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -173,7 +172,8 @@ final class RocksRows {
     long deletionsBefore = shared.reclaimer.deletionsPassed();
     Bytes reached = from;
     try (var bound = new Slice(to.unwrap());
-        var options = new ReadOptions().setMaxSkippableInternalKeys(later == null ? 0 : MOST_SKIPPED_ROWS);
+        var options =
+            new ReadOptions().setMaxSkippableInternalKeys(later == null ? 0 : MOST_SKIPPED_ROWS);
         RocksIterator stored =
             family == null
                 ? null
@@ -185,7 +185,9 @@ final class RocksRows {
         more = wantsMore.test(new Disk.Row(reached, shared.codec.decode(scan.value())));
       }
     } catch (RocksDBException e) {
-      if (later == null || e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+      if (later == null
+          || e.getStatus() == null
+          || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw RocksStore.failure(e);
       }
       shared.reclaimer.await(new SpaceReclaimer.Scanned(family, from, reached, to), later);

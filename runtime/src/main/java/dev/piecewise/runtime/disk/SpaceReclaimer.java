@@ -1,20 +1,20 @@
 package dev.piecewise.runtime.disk;
 
-import org.rocksdb.RocksIterator;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.Slice;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import dev.piecewise.machine.Bytes;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 
 /**
  * Compacts erased disks, and ranges whose tombstones make scans slow. RocksDB does so only as later
@@ -33,11 +33,16 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private final RocksDB database;
   private final CompactRangeOptions options =
-      new CompactRangeOptions().setExclusiveManualCompaction(false).setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized).setCanceled(false);
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(
+              CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+          .setCanceled(false);
   private final BlockingQueue<Compaction> due = new LinkedBlockingQueue<>();
 
   /** One range of a family at a time, since every scan of it asks until it is cleared. */
-  private final Map<ColumnFamilyHandle, CompletableFuture<Void>> clearing = new ConcurrentHashMap<>();
+  private final Map<ColumnFamilyHandle, CompletableFuture<Void>> clearing =
+      new ConcurrentHashMap<>();
 
   private final BackgroundThread backgroundThread;
   private volatile boolean closing;

@@ -1,21 +1,21 @@
 package dev.piecewise.runtime.disk;
 
-import java.time.Duration;
-import java.util.stream.LongStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.ArrayList;
-import java.io.IOException;
-import dev.piecewise.runtime.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
+import dev.piecewise.runtime.codec.Codec;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,7 +92,8 @@ class SpaceReclaimerTest {
   private static void fillAndEmpty(DiskStore store, Disk disk, long rows) {
     LongStream.rangeClosed(0, rows).forEach(row -> disk.put(Bytes.ofLong(row), row));
     store.awaitSync();
-    LongStream.range(0, rows).forEach(row -> disk.write(List.of(new Disk.Delete(Bytes.ofLong(row)))));
+    LongStream.range(0, rows)
+        .forEach(row -> disk.write(List.of(new Disk.Delete(Bytes.ofLong(row)))));
     store.awaitSync();
   }
 

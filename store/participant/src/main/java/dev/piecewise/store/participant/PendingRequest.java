@@ -1,17 +1,17 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.ops.Receipts;
-import dev.piecewise.store.contracts.shard.VoteEvaluator;
-import dev.piecewise.store.contracts.ops.OpEvaluator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.ops.Receipts;
 import dev.piecewise.store.contracts.ops.VersionedValue;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -177,7 +177,8 @@ final class PendingRequest implements RowTask {
     List<Op> ops = subtransaction.ops();
     return ops.size() > OpEvaluator.MAX_READ_BYTES / OpEvaluator.MAX_VALUE_BYTES
             && (subtransaction.claim().isPresent() || idElsewhere.isPresent())
-        ? new Subtransaction(subtransaction.claim(), Receipts.withoutNeedlessReads(ops, this::cellOf))
+        ? new Subtransaction(
+            subtransaction.claim(), Receipts.withoutNeedlessReads(ops, this::cellOf))
         : subtransaction;
   }
 

@@ -1,7 +1,5 @@
 package dev.piecewise.store.participant;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
@@ -19,9 +17,11 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 

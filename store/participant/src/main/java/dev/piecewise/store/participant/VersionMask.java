@@ -1,10 +1,10 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.ArrayList;
 
 /**

@@ -87,7 +87,8 @@ class ChangeLogTest {
   @Test
   void largeCommitsThatWriteLittleDoNotShareABatch() {
     backUp();
-    var ops = new ArrayList<Op>(Collections.nCopies(7, new Op.Set(KEY, Bytes.wrap(new byte[1 << 20]))));
+    var ops =
+        new ArrayList<Op>(Collections.nCopies(7, new Op.Set(KEY, Bytes.wrap(new byte[1 << 20]))));
     ops.add(new Op.Delete(KEY));
 
     for (int count = 0; count < 6; count++) {
@@ -130,7 +131,10 @@ class ChangeLogTest {
   }
 
   private Backup.Answer ask(Backup.Query query) {
-    store.simulation.contextOf(READER).send(Backup.at(0, 0), new Backup.Request(1, 1, 0, query, READER));
+    store
+        .simulation
+        .contextOf(READER)
+        .send(Backup.at(0, 0), new Backup.Request(1, 1, 0, query, READER));
     store.simulation.runFor(Duration.ofMillis(100));
     return replies.removeLast().answer();
   }

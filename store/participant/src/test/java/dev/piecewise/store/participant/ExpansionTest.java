@@ -43,7 +43,8 @@ class ExpansionTest {
             uncommitted.remove(from.name() + "/" + written.number());
           }
           mostUncommittedBytes =
-              Math.max(mostUncommittedBytes, uncommitted.values().stream().mapToLong(it -> it).sum());
+              Math.max(
+                  mostUncommittedBytes, uncommitted.values().stream().mapToLong(it -> it).sum());
         };
   }
 

@@ -38,7 +38,8 @@ class LargeReceiptTest {
 
   @Test
   void isDeclinedForItsReceiptIfAllElseHolds() {
-    assertThat(votesUnder("{a}id")).containsExactly(new Vote.Declined(ops.size(), OpFailure.TOO_LONG));
+    assertThat(votesUnder("{a}id"))
+        .containsExactly(new Vote.Declined(ops.size(), OpFailure.TOO_LONG));
   }
 
   @Test
@@ -67,7 +68,8 @@ class LargeReceiptTest {
             Collections.nCopies(READS, Receipts.BLANK));
     var votes = new ArrayList<Vote>();
     store.transact(
-        store.cut(Optional.of(new Subtransaction.IdClaim(Bytes.of(id), outcome)), ops), votes::addAll);
+        store.cut(Optional.of(new Subtransaction.IdClaim(Bytes.of(id), outcome)), ops),
+        votes::addAll);
     store.simulation.runFor(Duration.ofSeconds(1));
     return votes;
   }

@@ -1,6 +1,5 @@
 package dev.piecewise.store.table;
 
-import java.util.Optional;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
@@ -9,6 +8,7 @@ import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The rows on disk, and the position that they stand at.
@@ -73,8 +73,7 @@ public final class StoredTable {
 
   List<Disk.Row> answer(Table.Query query, Disk disk) {
     return switch (query) {
-      case Table.Scan scan ->
-page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
+      case Table.Scan scan -> page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {

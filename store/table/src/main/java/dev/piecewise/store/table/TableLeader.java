@@ -1,8 +1,7 @@
 package dev.piecewise.store.table;
 
-import dev.piecewise.machine.Disk;
-import java.util.Optional;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.LeadershipStart;
@@ -10,6 +9,7 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Serves the client while this replica believes that it leads.

@@ -45,7 +45,8 @@ class NodeMemoryTest {
   }
 
   @Test
-  void hundredsOfSmallTransactionsThatEachBuildMegabytesKillNoNode(@TempDir Path dir) throws Exception {
+  void hundredsOfSmallTransactionsThatEachBuildMegabytesKillNoNode(@TempDir Path dir)
+      throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("cluster"), 1, SHARDS)) {
       cluster.kill(0);
       startWithSmallHeap(dir.resolve("cluster"));

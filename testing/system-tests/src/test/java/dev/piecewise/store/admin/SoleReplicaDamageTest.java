@@ -1,9 +1,9 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.cli.TestCluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,15 +23,20 @@ class SoleReplicaDamageTest {
       cluster.kill(0);
       try (var files = Files.list(cluster.data(0).resolve("log"))) {
         Path newest =
-            files.filter(it -> it.toString().endsWith(".log")).max(Comparator.naturalOrder()).orElseThrow();
+            files
+                .filter(it -> it.toString().endsWith(".log"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
         byte[] bytes = Files.readAllBytes(newest);
-        Arrays.fill(bytes, new String(bytes, ISO_8859_1).indexOf("precious"), bytes.length, (byte) 0);
+        Arrays.fill(
+            bytes, new String(bytes, ISO_8859_1).indexOf("precious"), bytes.length, (byte) 0);
         Files.write(newest, bytes);
       }
 
       cluster.start(0);
 
-      cluster.await("the log is set aside", _ -> Files.exists(cluster.data(0).resolve("log.damaged-1")));
+      cluster.await(
+          "the log is set aside", _ -> Files.exists(cluster.data(0).resolve("log.damaged-1")));
       try (var client = cluster.connect(0)) {
         assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
       }

@@ -1,11 +1,11 @@
 package dev.piecewise.store.contracts.ops;
 
-import java.util.HashMap;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,12 +1,10 @@
 package dev.piecewise.store.contracts.ops;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * A key that is being appended to, or overwritten in part. The value is put together only when
@@ -102,7 +100,8 @@ final class PatchedValue {
   private Bytes slice(int from, int to) {
     var slice = new byte[to - from];
     int next = to;
-    for (var shown : patches.subMap(patches.floorKey(from), true, to, false).reversed().entrySet()) {
+    for (var shown :
+        patches.subMap(patches.floorKey(from), true, to, false).reversed().entrySet()) {
       Patch patch = shown.getValue();
       int start = Math.max(from, shown.getKey());
       int end = Math.min(next, patch.end());

@@ -1,12 +1,12 @@
 package dev.piecewise.store.contracts.ops;
 
-import java.util.function.Function;
-import java.util.HashMap;
 import dev.piecewise.machine.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**

@@ -30,7 +30,8 @@ class PatchCostTest {
     var part = new Subtransaction(Optional.empty(), ops);
 
     long before = allocatedBytes();
-    Vote vote = VoteEvaluator.first(1).vote(part, _ -> VersionedValue.ABSENT, _ -> Optional.empty());
+    Vote vote =
+        VoteEvaluator.first(1).vote(part, _ -> VersionedValue.ABSENT, _ -> Optional.empty());
 
     assertThat(allocatedBytes() - before).isLessThan(16 << 20);
     assertThat(vote).isEqualTo(new Vote.Declined(199, OpFailure.TOO_LONG));
@@ -72,7 +73,8 @@ class PatchCostTest {
         int last = random.nextInt(first, expected.length);
         var read = (OpEvaluator.Held) overlay.apply(new Op.GetRange(KEY, first, last));
         assertThat(read.result())
-            .isEqualTo(new OpResult.Value(Optional.of(Bytes.wrap(expected).slice(first, last + 1))));
+            .isEqualTo(
+                new OpResult.Value(Optional.of(Bytes.wrap(expected).slice(first, last + 1))));
       }
     }
   }

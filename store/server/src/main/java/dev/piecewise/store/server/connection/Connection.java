@@ -178,7 +178,8 @@ public final class Connection implements Machine<Object> {
     } else if (multiQueue.isRefused()) {
       replyQueue.add(ErrorReplies.REFUSED);
     } else {
-      beginIfThereIsRoom(new ExecJob(watches.conditions(), multiQueue.calls(), settings.spareGuesses()), context);
+      beginIfThereIsRoom(
+          new ExecJob(watches.conditions(), multiQueue.calls(), settings.spareGuesses()), context);
     }
     multiQueue = null;
     watches.clear();

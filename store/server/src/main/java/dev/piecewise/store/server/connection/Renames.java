@@ -1,6 +1,5 @@
 package dev.piecewise.store.server.connection;
 
-import java.util.HashSet;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.ops.OpEvaluator;
@@ -13,6 +12,7 @@ import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;

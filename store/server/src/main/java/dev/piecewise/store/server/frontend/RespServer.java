@@ -1,9 +1,7 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.server.command.RequestLimits;
-import dev.piecewise.runtime.MemoryPool;
-import java.util.Map;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.runtime.MemoryPool;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.net.Transport;
@@ -12,6 +10,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.server.command.CommandTable;
+import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -26,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -73,7 +73,8 @@ public final class RespServer implements AutoCloseable {
     builtValues =
         new MemoryPool(
             Math.max(
-                MemoryPool.sizeFor(RequestLimits.TRANSACTION_BYTES), settings.clientMemoryBytes() / 2));
+                MemoryPool.sizeFor(RequestLimits.TRANSACTION_BYTES),
+                settings.clientMemoryBytes() / 2));
     this.clientRegistry =
         new ClientRegistry(
             settings.maxClients(), settings.clientMemoryBytes(), monitor, settings.access());

@@ -1,9 +1,9 @@
 package dev.piecewise.store.server.node;
 
-import dev.piecewise.store.contracts.ops.OpEvaluator;
-import dev.piecewise.store.server.command.RequestLimits;
-import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.runtime.MemoryPool;
+import dev.piecewise.store.contracts.ops.OpEvaluator;
+import dev.piecewise.store.contracts.shard.VoteEvaluator;
+import dev.piecewise.store.server.command.RequestLimits;
 
 /**
  * How a node's heap is divided among the work that clients can cause, however many connections,

@@ -153,7 +153,12 @@ public final class NodeWiring {
                 .storing(StorageKind.ROCKS_DB)
                 .placedByName(),
             MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
-                .drawingOn(Map.of(Participant.MEMORY, memory.shards, Participant.EXPANSION_MEMORY, memory.expansion))
+                .drawingOn(
+                    Map.of(
+                        Participant.MEMORY,
+                        memory.shards,
+                        Participant.EXPANSION_MEMORY,
+                        memory.expansion))
                 .storing(StorageKind.SHARED_LOG)
                 .placedByName(),
             MachineBinding.of(RecoveryPointFetcher.blueprint()),
