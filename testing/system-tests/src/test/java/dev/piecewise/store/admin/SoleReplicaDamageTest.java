@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A cluster of one node, whose log has the only copy of each write. */
 class SoleReplicaDamageTest {
   @Test
-  void damageToTheLastConfirmedWriteStopsItsShard(@TempDir Path dir) throws Exception {
+  void damageToTheLastConfirmedWriteStopsTheNodeFromStarting(@TempDir Path dir) throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {
       try (var client = cluster.connect(0)) {
         assertThat(client.call("SET", "key", "precious")).isEqualTo(new Reply.Status("OK"));
@@ -33,13 +33,7 @@ class SoleReplicaDamageTest {
         Files.write(newest, bytes);
       }
 
-      cluster.start(0);
-
-      cluster.await(
-          "the log is set aside", _ -> Files.exists(cluster.data(0).resolve("log.damaged-1")));
-      try (var client = cluster.connect(0)) {
-        assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
-      }
+      cluster.run("start", 0).isRefused("no other node has a copy");
     }
   }
 }
