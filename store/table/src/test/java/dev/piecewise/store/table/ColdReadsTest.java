@@ -45,6 +45,17 @@ class ColdReadsTest {
   }
 
   @Test
+  void aScanIsPutOffOnlyOnceAndKeepsItsTurn() {
+    var scan = new Table.Scan(1, 2, COLD, Table.END, 10);
+    replica.receive(scan);
+    replica.receive(new Table.Read(1, 3, List.of(Bytes.of("warm"))));
+    assertThat(replica.remind(new Prefetched(FIRST))).hasSize(1);
+    assertThat(replica.remind(new Prefetched(scan)))
+        .map(answer -> ((Table.Rows) answer).id())
+        .containsExactly(2L, 3L);
+  }
+
+  @Test
   void writesGoOnMeanwhileAndShowInTheAnswer() {
     var put = new Disk.Put(COLD, 7L);
     replica.receive(new Table.Write(1, 1, List.of(put)));

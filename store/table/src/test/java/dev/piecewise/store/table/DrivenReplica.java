@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One replica that a test steps by hand, at sizes that no search could reach. Syncs are instant.
@@ -86,6 +87,12 @@ final class DrivenReplica implements Context, Disk {
   @Override
   public boolean prefetch(List<Bytes> keys, Object reminder) {
     return keys.stream().anyMatch(coldKeys::contains);
+  }
+
+  /** A scan that begins at a cold key is put off. */
+  @Override
+  public boolean tryToScanWhile(Bytes from, Bytes to, Predicate<Row> wantsMore, Object reminder) {
+    return !coldKeys.contains(from) && Disk.super.tryToScanWhile(from, to, wantsMore, reminder);
   }
 
   @Override
