@@ -1,6 +1,7 @@
 package dev.piecewise.runtime.net;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -27,6 +28,9 @@ import jdk.net.ExtendedSocketOptions;
 
 /** Netty's best transport on this system: epoll where there is one, and otherwise NIO. */
 public final class Transport {
+  /** Linux's state of a connection whose end of output the other side has acknowledged. */
+  private static final int TCP_FIN_WAIT2 = 5;
+
   private Transport() {}
 
   public static EventLoopGroup newGroup(int threads, String name) {
@@ -71,6 +75,13 @@ public final class Transport {
                 ? EpollChannelOption.TCP_KEEPCNT
                 : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
             3);
+  }
+
+  /** Takes a channel whose output is shut down, on its thread. NIO cannot tell, and says no. */
+  public static boolean hasUnacknowledgedOutput(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && socket.tcpInfo().state() != TCP_FIN_WAIT2;
   }
 
   /** Whether this machine has the host of that address. */

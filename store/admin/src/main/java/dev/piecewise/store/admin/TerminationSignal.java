@@ -1,12 +1,13 @@
 package dev.piecewise.store.admin;
 
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Catches SIGTERM. A shutdown hook could not make the exit code 0 without cutting other hooks
- * short. The JDK keeps {@code sun.misc.Signal} for this (JEP 260), but naming it draws a warning
- * that cannot be suppressed.
+ * Catches SIGTERM, SIGINT and SIGHUP. A shutdown hook could not make the exit code 0 without
+ * cutting other hooks short. The JDK keeps {@code sun.misc.Signal} for this (JEP 260), but naming
+ * it draws a warning that cannot be suppressed.
  */
 final class TerminationSignal {
   private TerminationSignal() {}
@@ -34,8 +35,10 @@ final class TerminationSignal {
               }
               return null;
             });
-    signal
-        .getMethod("handle", signal, handler)
-        .invoke(null, signal.getConstructor(String.class).newInstance("TERM"), handling);
+    for (String name : List.of("TERM", "INT", "HUP")) {
+      signal
+          .getMethod("handle", signal, handler)
+          .invoke(null, signal.getConstructor(String.class).newInstance(name), handling);
+    }
   }
 }

@@ -59,6 +59,33 @@ class RollingRestartTest {
     }
   }
 
+  /** B252. */
+  @Test
+  void soIsEachWriteAtANodeThatIsRemoved() throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        var cluster = TestCluster.start(dir, 4, 2)) {
+      cluster.run("drain", 3).succeeds();
+      var begun = new CountDownLatch(20 * WRITERS);
+      var writers = new TreeMap<String, Future<Told>>();
+      for (int writer = 0; writer < 4 * WRITERS; writer++) {
+        String key = "counter:" + writer;
+        Client client = cluster.connect(3);
+        client.call("PING");
+        writers.put(key, threads.submit(() -> countUntilClosed(client, key, 1, begun)));
+      }
+      begun.await();
+      cluster.run("remove", 3).succeeds();
+
+      try (Client reader = cluster.connect(0)) {
+        for (var writer : writers.entrySet()) {
+          Told told = writer.getValue().get();
+          assertThat(read(reader, writer.getKey()))
+              .isBetween(told.applied(), told.applied() + told.inDoubt());
+        }
+      }
+    }
+  }
+
   private record Told(long applied, long inDoubt) {}
 
   private static Told countUntilClosed(

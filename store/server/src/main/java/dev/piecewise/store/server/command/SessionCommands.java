@@ -65,6 +65,10 @@ final class SessionCommands {
       return listClients(in);
     }
     String subcommand = in.name();
+    if (subcommand.equals("reply") && (in.accept("off") || in.accept("skip"))) {
+      // The client would take each further reply for that of a later request.
+      return new ParsedRequest.Goodbye(RespReply.error("CLIENT REPLY is not supported"));
+    }
     int expected =
         switch (subcommand) {
           case "id", "getname", "info" -> 0;

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
+import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
@@ -83,10 +84,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** What the connection sent, as an event in the pipeline. */
   record Delivery(List<SocketProtocol.Output> outputs) {}
 
-  /**
-   * As an event in the pipeline: take no more requests, and hang up once the others are answered.
-   */
-  record Drain(CompletableFuture<Void> answered) {}
+  /** As an event in the pipeline: begin an {@link OrderlyClose}. */
+  record Drain(CompletableFuture<OrderlyClose.Outcome> outcome) {}
 
   /** The weight of the replies that wait in the connection, as an event in the pipeline. */
   record HeldReplies(long bytes) {}
@@ -95,7 +94,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final ClientSession clientSession;
   private final Shared shared;
   private final Consumer<SocketProtocol.Input> connection;
-  private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private final RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final RequestBacklog requestBacklog = new RequestBacklog();
@@ -109,6 +107,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
+
+  /** Null unless the node is stopping. */
+  private OrderlyClose closing;
+
+  private boolean refusesWork;
 
   private long heldReplyBytes;
   private long unsentBytes;
@@ -139,6 +142,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    noteTraffic();
     if (mustWaitToParse(in.readableBytes())) {
       restFor(CONGESTION_POLL_NANOS);
     }
@@ -170,7 +174,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean mustWaitToParse(long inputBytes) {
-    return lacksMemoryFor(inputBytes) || !shared.mayServe().getAsBoolean();
+    return lacksMemoryFor(inputBytes) || !(refusesWork || shared.mayServe().getAsBoolean());
   }
 
   private boolean lacksMemoryFor(long inputBytes) {
@@ -243,7 +247,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ScreenedRequest screened = screen(words, shared.commands().parse(words));
-          if (requestBacklog.isShedding()
+          if (closing != null && endsInputBefore(screened.request())) {
+            saidGoodbye = true;
+          } else if (requestBacklog.isShedding()
               && screened.request() instanceof Call call
               && call.mayOverlap()) {
             requestBacklog.refuse(Refusal.of(call));
@@ -353,10 +359,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (event instanceof HeldReplies(long bytes)) {
       heldReplyBytes = bytes;
       reportMemory();
-    } else if (event instanceof Drain(CompletableFuture<Void> answered)) {
-      var _ = hungUp.thenRun(() -> answered.complete(null));
-      saidGoodbye = true;
-      proceed();
+    } else if (event instanceof Drain(CompletableFuture<OrderlyClose.Outcome> outcome)) {
+      closing = new OrderlyClose(loopMillis());
+      goOnClosing(outcome);
     } else if (event instanceof ChannelInputShutdownEvent) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
@@ -376,9 +381,56 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = channel.close();
   }
 
+  private void goOnClosing(CompletableFuture<OrderlyClose.Outcome> outcome) {
+    closing.advanceTo(loopMillis());
+    if (!refusesWork && (closing.refusesWork() || !shared.mayServe().getAsBoolean())) {
+      refusesWork = true;
+      connection.accept(new SocketProtocol.Paused(Long.MAX_VALUE));
+    }
+    proceed();
+    // Input that comes after the process has ended resets the connection, and replies go with it.
+    boolean hasAllReplies = lingering && !Transport.hasUnacknowledgedOutput(channel);
+    if (hasAllReplies && (closing.isQuiet() || closing.isOverdue())) {
+      outcome.complete(OrderlyClose.Outcome.CLEAN);
+    } else if (closing.isOverdue()) {
+      outcome.complete(
+          !saidGoodbye && requestBacklog.isEmpty() && unsentBytes == 0 && closing.isQuiet()
+              ? OrderlyClose.Outcome.INSIDE_TRANSACTION
+              : OrderlyClose.Outcome.LACKS_REPLIES);
+    } else if (channel.isActive()) {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> goOnClosing(outcome), OrderlyClose.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** A new transaction might not end in time. An error would let its commands run one by one. */
+  private boolean endsInputBefore(ParsedRequest next) {
+    boolean beginsTransaction = next == Call.Control.MULTI || next instanceof Call.Watch;
+    return !requestBacklog.isInsideTransaction()
+        && ((beginsTransaction && requestBacklog.isEmpty()) || closing.endsInput(false, false));
+  }
+
+  private void noteTraffic() {
+    if (closing != null) {
+      closing.noteTraffic(loopMillis());
+    }
+  }
+
+  private long loopMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(channel.eventLoop().ticker().nanoTime());
+  }
+
   /** Does whatever the latest change allows. */
   private void proceed() {
     parseWhatWasKept();
+    if (closing != null && !requestBacklog.isInsideTransaction()) {
+      saidGoodbye |=
+          closing.endsInput(
+              unparsedInput.isEmpty() && reader.isBetweenRequests(), requestBacklog.isEmpty());
+    }
     requestBacklog.takeCalls().ifPresent(connection);
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
@@ -416,7 +468,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
    * To close a socket with unread input would reset it, and drop the replies that are on their way.
    */
   private void hangUp() {
-    hungUp.complete(null);
     if (inputEnded || !channel.isActive() || !(channel instanceof DuplexChannel duplex)) {
       var _ = channel.close();
       return;
@@ -491,6 +542,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void send(ByteBuf out) {
+    noteTraffic();
     int bytes = out.capacity();
     ChannelFuture written = channel.writeAndFlush(out);
     if (!written.isSuccess()) {

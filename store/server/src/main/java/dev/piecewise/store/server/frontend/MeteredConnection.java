@@ -51,8 +51,11 @@ final class MeteredConnection implements Machine<Object> {
     if (revocations != access.revocations()) {
       revocations = access.revocations();
       untilMillis = Math.max(untilMillis, pauses.nowMillis() + 1);
-      // Nor may those begin that wait in the coordinator's queues.
-      context.send(coordinator, new Store.Departure(context.self(Store.CLIENT)));
+      refuseWhatWaitsAtCoordinator(context);
+    }
+    if (message instanceof SocketProtocol.Paused stopping) {
+      untilMillis = Math.max(untilMillis, stopping.untilMillis());
+      refuseWhatWaitsAtCoordinator(context);
     }
     if (untilMillis > expiredUntilMillis) {
       expiredUntilMillis = untilMillis;
@@ -65,6 +68,10 @@ final class MeteredConnection implements Machine<Object> {
       reportedBytes = rounded;
       channel.pipeline().fireUserEventTriggered(new ClientSocket.HeldReplies(rounded));
     }
+  }
+
+  private void refuseWhatWaitsAtCoordinator(Context context) {
+    context.send(coordinator, new Store.Departure(context.self(Store.CLIENT)));
   }
 
   @Override

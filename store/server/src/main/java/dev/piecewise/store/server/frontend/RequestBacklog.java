@@ -84,6 +84,9 @@ final class RequestBacklog {
    */
   private boolean insideMulti;
 
+  /** Whether the next EXEC depends on a WATCH. */
+  private boolean watching;
+
   private ClientShare share = ClientShare.UNLIMITED;
 
   void limitTo(ClientShare latest) {
@@ -139,6 +142,12 @@ final class RequestBacklog {
     }
     bytes += weight;
     wideRequests += isWide(request) ? 1 : 0;
+    if (insideMulti) {
+      watching &= request != Call.Control.EXEC && request != Call.Control.DISCARD;
+    } else {
+      watching |= request instanceof Call.Watch || request instanceof Call.RefusedWatch;
+      watching &= request != Call.Control.UNWATCH;
+    }
     if (request instanceof Call.Control control && control != Call.Control.UNWATCH) {
       insideMulti = control == Call.Control.MULTI;
     }
@@ -201,6 +210,10 @@ final class RequestBacklog {
 
   private static boolean isWide(ParsedRequest request) {
     return request instanceof Call.Data data && data.ops().size() >= WIDE_KEYS;
+  }
+
+  boolean isInsideTransaction() {
+    return insideMulti || watching;
   }
 
   boolean isInsideMulti() {

@@ -143,20 +143,21 @@ public final class RespServer implements AutoCloseable {
   }
 
   /**
-   * Takes no more clients or requests, and completes once all that were taken have been answered.
-   * What a client has sent beyond those has no effect.
+   * Takes no more clients, and completes once each of the others has had its {@link OrderlyClose}.
+   * After a clean one, a request without a reply has had no effect.
    */
-  public CompletableFuture<Void> drain() {
+  public CompletableFuture<List<OrderlyClose.Outcome>> drain() {
     clientRegistry.stopAdmitting();
     var _ = listener.close();
-    var all = new ArrayList<CompletableFuture<Void>>();
+    var all = new ArrayList<CompletableFuture<OrderlyClose.Outcome>>();
     for (Channel client : clientRegistry.all()) {
-      var answered = new CompletableFuture<Void>();
-      client.closeFuture().addListener(_ -> answered.complete(null));
-      client.pipeline().fireUserEventTriggered(new ClientSocket.Drain(answered));
-      all.add(answered);
+      var outcome = new CompletableFuture<OrderlyClose.Outcome>();
+      client.closeFuture().addListener(_ -> outcome.complete(OrderlyClose.Outcome.CLEAN));
+      client.pipeline().fireUserEventTriggered(new ClientSocket.Drain(outcome));
+      all.add(outcome);
     }
-    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> all.stream().map(CompletableFuture::join).toList());
   }
 
   /** Closes every client too. Call it before the node is closed. */

@@ -8,6 +8,7 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.server.frontend.OrderlyClose;
 import dev.piecewise.store.server.frontend.RespServer;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,11 +29,8 @@ import org.slf4j.LoggerFactory;
 final class GracefulStop {
   private static final Logger log = LoggerFactory.getLogger(GracefulStop.class);
 
-  /**
-   * A request is answered within 2 s. Only a long pipeline, or a client that does not read, takes
-   * longer.
-   */
-  private static final Duration CLIENTS_LIMIT = Duration.ofSeconds(5);
+  /** Each connection keeps to a limit of its own, unless its thread is stuck. */
+  private static final Duration CLIENTS_LIMIT = OrderlyClose.LIMIT.plusMillis(500);
 
   private static final Duration LEADS_LIMIT = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(20);
@@ -49,8 +47,15 @@ final class GracefulStop {
   /** The leads go last, or they could be handed back while clients are still being answered. */
   static void run(Node node, RespServer door) throws InterruptedException {
     log.info("Stopping: answering the requests that have begun, and handing the leads over.");
-    if (!within(CLIENTS_LIMIT, door.drain().thenApply(_ -> true)).orElse(false)) {
-      log.warn("Some clients still lack replies after {} s.", CLIENTS_LIMIT.toSeconds());
+    List<OrderlyClose.Outcome> outcomes =
+        within(CLIENTS_LIMIT, door.drain()).orElse(List.of(OrderlyClose.Outcome.LACKS_REPLIES));
+    if (outcomes.contains(OrderlyClose.Outcome.LACKS_REPLIES)) {
+      log.warn("Some clients still lack replies after {} s.", OrderlyClose.LIMIT.toSeconds());
+    }
+    if (outcomes.contains(OrderlyClose.Outcome.INSIDE_TRANSACTION)) {
+      log.warn(
+          "Some clients are still inside MULTI or WATCH after {} s.",
+          OrderlyClose.LIMIT.toSeconds());
     }
     new GracefulStop(node).handLeadsOver();
     Thread.sleep(LINGER);

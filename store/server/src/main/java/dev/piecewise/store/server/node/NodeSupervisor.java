@@ -95,9 +95,11 @@ public final class NodeSupervisor {
       if (failure instanceof NodeRemoved) {
         // Success, so that a service manager which restarts failures leaves the node stopped.
         log.warn(failure.getMessage());
+        node.stopGracefully();
         halt(0);
       } else if (failure instanceof StartRefused) {
         log.warn(failure.getMessage());
+        node.stopGracefully();
         halt(REFUSED);
       } else if (failure instanceof HistoryAbandoned) {
         log.warn(failure.getMessage());

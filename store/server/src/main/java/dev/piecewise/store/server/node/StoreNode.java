@@ -329,7 +329,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   /** Answers what has begun, and hands its leads over. The process should then end. */
-  public void stopGracefully() throws InterruptedException {
+  public synchronized void stopGracefully() throws InterruptedException {
     if (monitor.readiness() != Readiness.STOPPED) {
       monitor.stop();
       GracefulStop.run(node, door);

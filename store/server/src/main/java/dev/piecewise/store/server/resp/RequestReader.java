@@ -54,7 +54,7 @@ public final class RequestReader {
 
   /** The next whole request, or null once {@code in} is used up. */
   public RespRequest next(ByteBuf in) {
-    RespRequest respRequest = wordsLeft == 0 && lineLength == 0 ? small.read(in) : null;
+    RespRequest respRequest = isBetweenRequests() ? small.read(in) : null;
     while (respRequest == null && in.isReadable()) {
       respRequest = wordBytesLeft > 0 ? readWord(in) : readLine(in);
     }
@@ -69,9 +69,13 @@ public final class RequestReader {
    * @param skipped is told the index of each one's name
    */
   public void skipAllOf(List<Bytes> names, ByteBuf in, IntConsumer skipped) {
-    if (wordsLeft == 0 && lineLength == 0) {
+    if (isBetweenRequests()) {
       small.skipAllOf(names, in, skipped);
     }
+  }
+
+  public boolean isBetweenRequests() {
+    return wordsLeft == 0 && lineLength == 0;
   }
 
   /** The memory taken by the request that is not yet whole. */

@@ -124,6 +124,10 @@ final class Doorstep implements AutoCloseable {
     }
   }
 
+  CompletableFuture<List<OrderlyClose.Outcome>> drain() {
+    return door.drain();
+  }
+
   EventLoop thread() {
     return node.eventLoopOf(COORDINATOR);
   }

@@ -1,0 +1,126 @@
+package dev.piecewise.store.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.contracts.store.model.SerialStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a node ends a connection. B251, B252 and B326. */
+class OrderlyCloseTest {
+  private final VirtualClient client = new VirtualClient();
+  private final CompletableFuture<OrderlyClose.Outcome> outcome = new CompletableFuture<>();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "MULTI; DECR a | INCR b; EXEC | [:-1, :1]",
+        "WATCH a | MULTI; INCR a; EXEC | [:1]",
+        "WATCH a; EXEC; DISCARD | UNWATCH | +OK",
+        "MULTI; UNWATCH | DISCARD | +OK"
+      })
+  void anOpenTransactionIsServedToItsEnd(String before, String after, String lastReply) {
+    client.send(before);
+    commit();
+    drain();
+    client.pass(2_000);
+    assertThat(client.channel.isOpen()).isTrue();
+
+    client.send(after);
+    commit();
+    assertThat(client.replies).endsWith(lastReply);
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void oneThatStaysOpenIsReportedAtTheLimit() {
+    client.send("MULTI");
+    drain();
+    client.pass(4_900);
+    assertThat(outcome).isNotDone();
+    client.pass(200);
+    assertThat(outcome).isCompletedWithValue(OrderlyClose.Outcome.INSIDE_TRANSACTION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MULTI; INCR a", "WATCH a; INCR a"})
+  void aNewOneGetsNoReply(String commands) {
+    drain();
+    client.send(commands);
+    assertThat(client.replies).isEmpty();
+    assertThat(client.open).isEmpty();
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aPipelineThatHasBegunGetsAllItsReplies() {
+    for (int read = 0; read < 5; read++) {
+      client.sendBytes("MSETNX a 1\r\n".repeat(1_000));
+    }
+    drain();
+    while (client.channel.isOpen()) {
+      commit();
+      client.pass(100);
+    }
+    assertThat(client.replies).hasSize(5_000).startsWith(":1");
+    assertThat(client.nowMillis).isLessThan(3_000);
+  }
+
+  @Test
+  void aStopWaitsForRepliesThatAreStillInTheKernel(@TempDir Path folder) throws Exception {
+    try (var door = new Doorstep(folder, 2, 64 << 20)) {
+      Doorstep.Client slow = door.connect();
+      slow.socket().setReceiveBufferSize(64 << 10);
+      String page = "x".repeat(50_000);
+      slow.send("SET page " + page + "\r\n" + "GET page\r\n".repeat(12) + "INCR n\r\n");
+      awaitIncrement(door.connect());
+
+      var drained = door.drain();
+      Thread.sleep(1_000);
+      assertThat(
+              drained.isDone()
+                  && drained.get().stream().allMatch(OrderlyClose.Outcome.CLEAN::equals))
+          .isFalse();
+
+      assertThat(slow.lines(26)).endsWith(page, ":1");
+      drained.get();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OFF", "skip"})
+  void aClientThatExpectsNoRepliesIsNotGivenAny(String mode) {
+    client.send("PING; CLIENT REPLY " + mode + "; SET a 1; CLIENT REPLY ON");
+    assertThat(client.replies).containsExactly("+PONG", "-ERR CLIENT REPLY is not supported");
+    assertThat(client.open).isEmpty();
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  private static void awaitIncrement(Doorstep.Client other) throws IOException {
+    while (other.send("EXISTS n\r\n").lines(1).contains(":0")) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private void drain() {
+    client.channel.pipeline().fireUserEventTriggered(new ClientSocket.Drain(outcome));
+  }
+
+  private void commit() {
+    if (!client.open.isEmpty()) {
+      Store.Request request = client.open.getFirst();
+      client.answer(
+          request, new SerialStore(Map.of()).run(((Command.Run) request.command()).ops()));
+    }
+  }
+}
