@@ -6,6 +6,7 @@ import dev.piecewise.client.NodeConnection.Keyword;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisConnectionException;
+import io.lettuce.core.RedisException;
 import io.lettuce.core.RedisURI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 final class NodeConnections {
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(250);
   private static final Duration REFRESH = Duration.ofSeconds(2);
+
+  /** A refusal that takes longer has waited for something. */
+  private static final Duration LONG_WAIT = Duration.ofMillis(250);
 
   /** A connection, which is replaced when it is found broken. */
   private final class Link {
@@ -76,10 +80,10 @@ final class NodeConnections {
     }
   }
 
-  /** A scan holds up all that is behind it on its connection. */
-  private record Node(Link forScans, Link forTheRest) {
+  /** A scan, or a request for a blocked key, holds up all that is behind it on its connection. */
+  private record Node(Link slow, Link quick) {
     Stream<Link> links() {
-      return Stream.of(forTheRest, forScans);
+      return Stream.of(quick, slow);
     }
   }
 
@@ -88,6 +92,11 @@ final class NodeConnections {
 
   /** By {@code host:port}. The seeds stay, whatever the cluster lists. */
   private final Map<String, Node> nodes = new LinkedHashMap<>();
+
+  /** Two, since a key that cannot be read may still be added to. */
+  private final BlockedKeys blockedForReads = new BlockedKeys();
+
+  private final BlockedKeys blockedForWrites = new BlockedKeys();
 
   private int turn;
   private volatile ClusterIdentity cluster;
@@ -151,14 +160,37 @@ final class NodeConnections {
    *
    * @throws ExecutionException with a {@link RedisCommandExecutionException} for an error reply
    */
-  List<String> call(Keyword command, List<String> arguments)
-      throws ExecutionException, InterruptedException {
-    return send(command, arguments).get();
+  List<String> call(Request request) throws ExecutionException, InterruptedException {
+    boolean isRead = request.command().equals(Keyword.MGET);
+    BlockedKeys known = isRead ? blockedForReads : blockedForWrites;
+    List<String> blocked = known.among(request.keys());
+    // A node runs one connection's reads of a key in turn, so their waits would add up.
+    List<String> probed = isRead ? blocked : List.of();
+    if (!known.beginProbe(probed)) {
+      throw new ExecutionException(
+          new RedisException("another read is still waiting for one of these keys"));
+    }
+    long beganNanos = System.nanoTime();
+    try {
+      boolean slow = request.command().equals(Keyword.SCAN) || !blocked.isEmpty();
+      List<String> reply = send(request.command(), request.arguments(), slow).get();
+      known.remove(blocked);
+      return reply;
+    } catch (ExecutionException failure) {
+      if (NodeConnection.isReply(failure.getCause(), "TRYAGAIN", "REFUSED", "INDOUBT")
+          && System.nanoTime() - beganNanos > LONG_WAIT.toNanos()) {
+        known.add(request.keys());
+      }
+      throw failure;
+    } finally {
+      known.endProbe(probed);
+    }
   }
 
-  private CompletableFuture<List<String>> send(Keyword command, List<String> arguments) {
+  private CompletableFuture<List<String>> send(
+      Keyword command, List<String> arguments, boolean slow) {
     for (Node node : inTurn()) {
-      Link link = command.equals(Keyword.SCAN) ? node.forScans() : node.forTheRest();
+      Link link = slow ? node.slow() : node.quick();
       NodeConnection connection = link.open();
       if (connection != null) {
         return connection
@@ -199,7 +231,7 @@ final class NodeConnections {
   /** Dials every broken link again, and asks one node for the others. */
   private CompletableFuture<Void> refresh() {
     links().forEach(Link::open);
-    return send(Keyword.NODES, List.of())
+    return send(Keyword.NODES, List.of(), false)
         .exceptionally(failure -> List.of())
         .thenAcceptAsync(this::learn);
   }

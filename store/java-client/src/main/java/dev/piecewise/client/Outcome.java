@@ -46,12 +46,16 @@ public sealed interface Outcome {
   /**
    * For a transaction that is expected to commit.
    *
-   * @throws PiecewiseException on any other outcome
+   * @throws PiecewiseException if it was declined or has expired
+   * @throws UnknownOutcomeException if it is unknown or uncertain
    */
   default Committed orThrow() {
     if (this instanceof Committed committed) {
       return committed;
     }
-    throw new PiecewiseException("the transaction's outcome is " + this, null);
+    String message = "the transaction's outcome is " + this;
+    throw this instanceof Declined || this instanceof Expired
+        ? new PiecewiseException(message, null)
+        : new UnknownOutcomeException(message);
   }
 }

@@ -130,6 +130,7 @@ public final class PiecewiseClient implements AutoCloseable {
    *
    * @throws PiecewiseException if no copy of it, from any call or process, takes effect: it breaks
    *     a limit, or its id belongs to another transaction
+   * @throws IllegalArgumentException if any of its text has half of a surrogate pair
    */
   public Outcome commit(Transaction transaction) {
     Duration retention = nodes.cluster().retention();
@@ -141,10 +142,11 @@ public final class PiecewiseClient implements AutoCloseable {
     }
     var words = new ArrayList<>(List.of(transaction.id()));
     transaction.ops().forEach(words::addAll);
+    List<String> keys =
+        transaction.ops().stream().flatMap(op -> op.stream().skip(1).limit(1)).toList();
     Answer answer =
         insist(
-            Keyword.TXN,
-            words,
+            new Request(Keyword.TXN, words, keys),
             error -> isReply(error, OF_EVERY_COPY) && !isReply(error, TOO_EARLY));
     if (answer.strings() != null) {
       return outcomeOf(transaction, answer.strings());
@@ -163,7 +165,7 @@ public final class PiecewiseClient implements AutoCloseable {
 
   /** Reads up to 1,000 keys, all at one moment. */
   public List<Optional<String>> get(List<String> keys) {
-    return keys.isEmpty() ? List.of() : valuesOf(read(Keyword.MGET, keys));
+    return keys.isEmpty() ? List.of() : valuesOf(read(new Request(Keyword.MGET, keys, keys)));
   }
 
   /** Reads one key. */
@@ -182,8 +184,8 @@ public final class PiecewiseClient implements AutoCloseable {
     do {
       // Further pages are most likely of a scan of every key, which small ones would make slow.
       int count = cursor.equals("0") ? keys.wanted() : LARGEST_PAGE;
-      List<String> page =
-          read(Keyword.SCAN, List.of(cursor, "MATCH", pattern, "COUNT", Integer.toString(count)));
+      List<String> scan = List.of(cursor, "MATCH", pattern, "COUNT", Integer.toString(count));
+      List<String> page = read(new Request(Keyword.SCAN, scan, List.of()));
       cursor = page.getFirst();
       page.subList(1, page.size()).forEach(keys::add);
     } while (!cursor.equals("0") && keys.wanted() > 0);
@@ -195,13 +197,12 @@ public final class PiecewiseClient implements AutoCloseable {
     nodes.close();
   }
 
-  private List<String> read(Keyword command, List<String> arguments) {
-    return insist(command, arguments, error -> !isReply(error, TRANSIENT)).orThrow();
+  private List<String> read(Request request) {
+    return insist(request, error -> !isReply(error, TRANSIENT)).orThrow();
   }
 
   /** Each pause is random, up to a bound that doubles. */
-  private Answer insist(
-      Keyword command, List<String> arguments, Predicate<RedisCommandExecutionException> isFinal) {
+  private Answer insist(Request request, Predicate<RedisCommandExecutionException> isFinal) {
     if (nodes.isClosed()) {
       throw new IllegalStateException("the client is closed");
     }
@@ -209,7 +210,7 @@ public final class PiecewiseClient implements AutoCloseable {
     try {
       for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
         try {
-          return new Answer(nodes.call(command, arguments), null, true);
+          return new Answer(nodes.call(request), null, true);
         } catch (ExecutionException failure) {
           if (failure.getCause() instanceof RedisCommandExecutionException reply
               && isFinal.test(reply)) {

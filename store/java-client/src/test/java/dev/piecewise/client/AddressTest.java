@@ -21,7 +21,13 @@ class AddressTest {
     assertThat(address.getHost()).isEqualTo(host);
     assertThat(address.getPort()).isEqualTo(port);
     assertThat(address.isSsl()).isEqualTo(tls);
-    assertThat(address.getCredentialsProvider().resolveCredentials().block().getUsername())
+    assertThat(
+            address
+                .getCredentialsProviderAsync()
+                .resolveCredentialsAsync()
+                .toCompletableFuture()
+                .join()
+                .getUsername())
         .isEqualTo(user);
   }
 }

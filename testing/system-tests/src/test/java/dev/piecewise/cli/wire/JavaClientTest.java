@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,19 @@ class JavaClientTest {
       assertThat(client.get(client.keys("l*:{a}:", 5)))
           .containsExactly(Optional.of(""), Optional.of("zwölf"));
       assertThatThrownBy(() -> client.keys("l", 5)).isInstanceOf(IllegalArgumentException.class);
+      String half = "gift:{a}" + (char) 0xd83c;
+      for (ThrowingCallable call :
+          List.<ThrowingCallable>of(
+              () -> client.commit(Transaction.withId(half).add("b", 1)),
+              () -> client.commit(Transaction.create().add(half, 1)),
+              () -> client.commit(Transaction.create().set("c", half)),
+              () -> client.get(half),
+              () -> client.keys(half, 1))) {
+        assertThatThrownBy(call).isInstanceOf(IllegalArgumentException.class);
+      }
+      String whole = half + (char) 0xdf81;
+      client.commit(Transaction.withId(whole).set(whole, whole)).orThrow();
+      assertThat(client.get(whole)).contains(whole);
 
       cluster.kill(0);
       assertThat(hasty.commit(pay)).isInstanceOf(Outcome.Unknown.class);
