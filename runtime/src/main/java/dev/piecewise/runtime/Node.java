@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
@@ -322,6 +323,16 @@ public final class Node implements AutoCloseable {
   /** See {@link Network#exclude}. It may be called before {@link #start}. */
   public void exclude(IntPredicate peers, Set<Interface<?>> exempt) {
     network.exclude(peers, exempt);
+  }
+
+  /** See {@link Network#restrict}. */
+  public void restrict(Set<Interface<?>> faces, BooleanSupplier condition) {
+    network.restrict(faces, condition);
+  }
+
+  /** See {@link Network#roundTrip}. */
+  public CompletableFuture<Void> roundTrip(int peer) {
+    return network.roundTrip(peer);
   }
 
   /** See {@link Network#reviewPeers}. */

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -97,6 +98,8 @@ public final class Network implements AutoCloseable {
 
   private record Exclusion(IntPredicate nodes, Set<Interface<?>> exempt) {}
 
+  private record Restriction(Set<Interface<?>> faces, BooleanSupplier condition) {}
+
   private final Settings settings;
   private final Codec codec;
   private final Listener listener;
@@ -106,6 +109,7 @@ public final class Network implements AutoCloseable {
   private final ConnectionLimiter connectionLimiter = new ConnectionLimiter();
   private final NameResolver resolver = new NameResolver();
   private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
+  private volatile Restriction restriction = new Restriction(Set.of(), () -> true);
   private LamportClock clock = LamportClock.NONE;
   private String details = "";
   private Admission admission = Admission.EVERY_PEER;
@@ -253,6 +257,21 @@ public final class Network implements AutoCloseable {
     exclusion = new Exclusion(nodes, Set.copyOf(exempt));
   }
 
+  /** Drops every message for these interfaces, from and to any peer, unless the condition holds. */
+  public void restrict(Set<Interface<?>> faces, BooleanSupplier condition) {
+    restriction = new Restriction(Set.copyOf(faces), condition);
+  }
+
+  /**
+   * Completes once the peer has answered a ping that was sent after this call, on a connection that
+   * it admitted then. It never completes otherwise, and may not after a later call for that peer.
+   */
+  public CompletableFuture<Void> roundTrip(int node) {
+    var answered = new CompletableFuture<Void>();
+    networkThread().execute(() -> peer(node).heartbeatLink().roundTrip(answered));
+    return answered;
+  }
+
   public boolean isExcluded(int node) {
     return exclusion.nodes().test(node);
   }
@@ -264,7 +283,8 @@ public final class Network implements AutoCloseable {
       count("runtime: messages from or to an excluded node");
       return false;
     }
-    return true;
+    Restriction rule = restriction;
+    return !rule.faces().contains(to.face()) || rule.condition().getAsBoolean();
   }
 
   /** Asks for {@link Listener#suspect}, until a matching {@link #unwatch}. */

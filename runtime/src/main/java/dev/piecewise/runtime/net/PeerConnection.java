@@ -175,7 +175,7 @@ final class PeerConnection extends ByteToMessageDecoder {
           channel.writeAndFlush(Frames.empty(Frames.PONG), channel.voidPromise());
         }
       }
-      case Frames.PONG -> {}
+      case Frames.PONG -> PingCounter.of(channel).onPong();
       case Frames.HELLO -> admit(Hello.read(frame.readerIndex(frame.readerIndex() - 1)));
       default -> throw new CorruptedFrameException("a frame is of an unknown kind");
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One thread's connection to a peer. It is dialled when there is a reason to, and closed once there
@@ -61,6 +62,9 @@ final class PeerLink {
 
   /** Has not finished its handshake. */
   private Channel dialling;
+
+  /** Waits for the next connection, or is null. */
+  private CompletableFuture<Void> wantedRoundTrip;
 
   private boolean failed;
   private boolean sentSinceHeard;
@@ -146,6 +150,7 @@ final class PeerLink {
     current = channel;
     channel.closeFuture().addListener(_ -> closed(channel));
     heardOn(channel);
+    beginRoundTrip();
   }
 
   /** Stops sending on the current connection, and leaves it open for what the peer has sent. */
@@ -191,7 +196,29 @@ final class PeerLink {
   private void ping() {
     if (current != null && unansweredTicks == 0) {
       unansweredTicks = 1;
-      current.writeAndFlush(Frames.empty(Frames.PING), current.voidPromise());
+      PingCounter.ping(current);
+    }
+  }
+
+  /**
+   * See {@link Network#roundTrip}. A peer with a full buffer skips pongs, after which the counts
+   * never meet. So a connection that has failed one round trip is replaced.
+   */
+  void roundTrip(CompletableFuture<Void> answered) {
+    wantedRoundTrip = answered;
+    if (current != null && !PingCounter.of(current).isAwaiting()) {
+      beginRoundTrip();
+    } else if (dialling == null) {
+      dial();
+    }
+  }
+
+  private void beginRoundTrip() {
+    if (wantedRoundTrip != null && current != null) {
+      Channel channel = current;
+      PingCounter.ping(channel);
+      PingCounter.of(channel).awaitLastPing(wantedRoundTrip);
+      wantedRoundTrip = null;
     }
   }
 

@@ -6,6 +6,7 @@ import static dev.piecewise.store.admin.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.store.admin.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.store.admin.ReplicaCondition.DOWN;
 import static dev.piecewise.store.admin.ReplicaCondition.FENCED;
+import static dev.piecewise.store.admin.ReplicaCondition.NO_LEASE;
 import static dev.piecewise.store.admin.ReplicaCondition.NO_LOG;
 import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
 import static dev.piecewise.store.admin.ReplicaCondition.OLD_LOG;
@@ -34,6 +35,10 @@ import java.util.stream.Stream;
  * @param cure one or more sentences
  */
 public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
+  static final String LEASE_CURE =
+      "Bring back the witness, or every node. Or, if `recover` has not been run on the nodes that"
+          + " are out of reach, run `resume`.";
+
   /** For a group that does not serve. Takes the condition of each member, by node. */
   static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {
     var causes = causesIn(members);
@@ -75,6 +80,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
       cures.add(
           "Get the disk working on %s, or stop the node so that it is replaced."
               .formatted(name(causes.get(DISK_HUNG))));
+    }
+    if (causes.containsKey(NO_LEASE)) {
+      cures.add(LEASE_CURE);
     }
     if (causes.containsKey(CUT_OFF)) {
       cures.add("If this lasts, check the network to %s.".formatted(name(causes.get(CUT_OFF))));
@@ -144,6 +152,9 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
           + " --accept-data-loss`.";
     } else if (voters == 0) {
       return "No replica is left. Run `recover --accept-data-loss` to start it again, empty.";
+    }
+    if (causes.containsKey(NO_LEASE)) {
+      return LEASE_CURE;
     }
     var steps = new ArrayList<String>();
     if (causes.containsKey(DOWN)) {

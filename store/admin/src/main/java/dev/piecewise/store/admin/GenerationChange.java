@@ -6,7 +6,7 @@ import dev.piecewise.store.server.generation.Generation;
 import dev.piecewise.store.server.generation.GenerationReport;
 import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
 import dev.piecewise.store.server.generation.GenerationState;
-import dev.piecewise.store.server.generation.WitnessPoller;
+import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.witness.WitnessForwarding;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,9 +31,7 @@ final class GenerationChange {
   /** A directory that serves writes to its witness several times in this period. */
   private static final Duration WATCH = Duration.ofSeconds(4);
 
-  /**
-   * For a request that a node took in its last valid moment, and for clocks that differ in rate.
-   */
+  /** For a reply that a node gave in its last valid moment, and for clocks that differ in rate. */
   private static final Duration SLACK = Duration.ofMillis(500);
 
   private final Survivors survivors;
@@ -119,7 +117,7 @@ final class GenerationChange {
   }
 
   /**
-   * Blocks until no node that has been given up and reaches the witness takes requests.
+   * Blocks until the lease of every node that has been given up has run out.
    *
    * @param directoryLeads whether a survivor leads the directory, and so writes to the witness
    */
@@ -169,9 +167,7 @@ final class GenerationChange {
     String known = reports.get(first).witness();
     Optional<WitnessPosition> left =
         witnessToName().flatMap(_ -> newWitness).flatMap(_ -> positionOf(known));
-    if (witnessed || left.isPresent()) {
-      Thread.sleep(WitnessPoller.VALIDITY.plus(SLACK));
-    }
+    Thread.sleep(NodeLease.VALIDITY.plus(SLACK));
     isCopy =
         haveMostMovedFrom(known)
             || (left.isPresent() && !positionOf(known).orElse(left.get()).equals(left.get()));

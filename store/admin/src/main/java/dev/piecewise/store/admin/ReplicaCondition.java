@@ -1,6 +1,7 @@
 package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.node.NodeReport.Replica;
 import java.util.Collection;
@@ -24,7 +25,8 @@ public enum ReplicaCondition {
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
-  WAITING("restarted, with neither the directory nor a witness in reach"),
+  WAITING("restarted, with neither the directory nor a witness in reach that vouches for the disk"),
+  NO_LEASE("without a lease, since both the witness and a node are out of reach"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),
@@ -61,6 +63,13 @@ public enum ReplicaCondition {
       case COPYING -> COPYING;
       case LEARNER -> LEARNER;
       case CAUGHT_UP -> {
+        // The directory needs no lease, since its changes go through the witness.
+        boolean needsLease = copy.get().shard() != ReplicaGroup.DIRECTORY;
+        if (needsLease && node.disk().lease().replaced()) {
+          yield FENCED;
+        } else if (needsLease && node.disk().awaitsLease()) {
+          yield NO_LEASE;
+        }
         // Without a leader, any fellow that knows of a later process refuses this one's votes.
         Collection<Replica> judges = leader.isPresent() ? List.of(leader.get()) : byNode.values();
         yield judges.stream().anyMatch(it -> copy.get().isFencedBy(it, node.id()))

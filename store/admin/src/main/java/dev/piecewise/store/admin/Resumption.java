@@ -10,14 +10,15 @@ import java.util.function.Predicate;
 /**
  * Whose disks {@link ResumeCommand} declares current, as its {@code --json} prints it.
  *
- * @param resumed the nodes that wait. One without a topology has nothing to be believed
+ * @param resumed the nodes that wait, for proof of their disks or for a lease. One without a
+ *     topology has nothing to be believed
  * @param silent the nodes that do not answer, any of which may have a later topology
  * @param oldDisks the nodes whose disks are known to have gone back, and which stay lost
  */
 record Resumption(List<Integer> resumed, List<Integer> silent, List<Integer> oldDisks) {
   static Resumption of(ClusterSnapshot cluster) {
     return new Resumption(
-        those(cluster, Resumption::waits),
+        those(cluster, it -> waits(it) || it.disk().awaitsLease()),
         cluster.config().ids().stream().filter(id -> !cluster.reports().containsKey(id)).toList(),
         those(cluster, NodeReport::hasOldDisk));
   }

@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.piecewise.store.placement.RestartRules;
 import dev.piecewise.store.server.node.NodeReport;
 import java.util.Collection;
 import java.util.Comparator;
@@ -70,6 +71,33 @@ public record WitnessStatus(
             .filter(it -> it.disk().witnessProblem() != null)
             .sorted(Comparator.comparing(NodeReport::id))
             .toList();
+    List<Integer> withoutLease =
+        reports.stream()
+            .filter(it -> it.disk().awaitsLease())
+            .map(NodeReport::id)
+            .sorted()
+            .toList();
+    if (!withoutLease.isEmpty() && troubled.stream().noneMatch(it -> it.disk().isStranded())) {
+      return new WitnessStatus(
+          folder,
+          State.OUT_OF_REACH,
+          "For %s, a node is out of reach too, so clients get no answer there."
+              .formatted(Diagnosis.name(withoutLease)),
+          Diagnosis.LEASE_CURE,
+          former);
+    } else if (!troubled.isEmpty()
+        && troubled.stream()
+            .allMatch(it -> it.disk().witnessProblem().equals(RestartRules.STALE_RECORD))) {
+      return new WitnessStatus(
+          folder,
+          State.OK,
+          "For %s, %s."
+              .formatted(
+                  Diagnosis.name(troubled.stream().map(NodeReport::id).toList()),
+                  RestartRules.STALE_RECORD),
+          "If no disk has gone back to a snapshot, run `resume`.",
+          former);
+    }
     return troubled.isEmpty()
         ? new WitnessStatus(folder, State.OK, null, null, former)
         : new WitnessStatus(

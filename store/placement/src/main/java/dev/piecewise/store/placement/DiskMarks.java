@@ -56,6 +56,16 @@ final class DiskMarks {
     return onRecord.stream().allMatch(history::covers);
   }
 
+  /** See {@link MarkHistory#marksBeyond}. */
+  long marksBeyond(List<DiskMark> onRecord) {
+    return history.marksBeyond(onRecord);
+  }
+
+  /** Those that a start of this disk has made elsewhere, after the disk was copied. */
+  List<DiskMark> madeElsewhere(List<DiskMark> onRecord) {
+    return onRecord.stream().filter(it -> history.knowsStartOf(it) && !history.covers(it)).toList();
+  }
+
   /** The mark to show. There is none until the outcome of the last comparison is durable. */
   Optional<DiskMark> durable() {
     return Optional.ofNullable(durable).filter(mark -> mark.serial() == written.serial());
@@ -112,12 +122,20 @@ final class DiskMarks {
 
   /** Writes the next mark, unless it is too early or the last is not durable. Returns which. */
   boolean advance(Context context) {
+    return advanceBy(1, context);
+  }
+
+  boolean advanceBy(long marks, Context context) {
     if (written == null || !written.equals(durable)) {
       return false;
     }
     write(
         new DiskMark(
-            written.node(), written.serial(), written.start(), written.count() + 1, written.disk()),
+            written.node(),
+            written.serial(),
+            written.start(),
+            written.count() + marks,
+            written.disk()),
         new ArrayList<>(),
         context);
     return true;

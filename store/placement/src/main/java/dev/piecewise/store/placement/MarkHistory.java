@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The marks that one node's disk has reached. A record may lag by several starts, so the disk
@@ -57,6 +58,25 @@ public record MarkHistory(
         || (isErased && recorded.disk() != disk)
         || starts.stream()
             .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
+  }
+
+  /** Whether the start that wrote a mark ran on this disk. */
+  boolean knowsStartOf(DiskMark recorded) {
+    return starts.stream().anyMatch(own -> own.start() == recorded.start());
+  }
+
+  /** For about how many ticks the disk has run beyond the latest of these marks. */
+  long marksBeyond(List<DiskMark> onRecord) {
+    long beyond = 0;
+    for (DiskMark own : starts.reversed()) {
+      OptionalLong recorded =
+          onRecord.stream().filter(own::continues).mapToLong(DiskMark::count).max();
+      beyond += own.count() - recorded.orElse(0);
+      if (recorded.isPresent()) {
+        break;
+      }
+    }
+    return beyond;
   }
 
   long lastSerial() {

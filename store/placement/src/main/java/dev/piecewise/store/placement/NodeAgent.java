@@ -68,7 +68,19 @@ public final class NodeAgent implements Machine<Object> {
       ClusterMember.Addresses addresses,
       List<Ref<ShardMap>> readers,
       List<Ref<Topology>> watchers,
-      List<Integer> tables) {}
+      List<Integer> tables,
+      RestartRules restartRules) {
+    /** For a node on which no real time passes. */
+    public Setting(
+        Topology seed,
+        long place,
+        ClusterMember.Addresses addresses,
+        List<Ref<ShardMap>> readers,
+        List<Ref<Topology>> watchers,
+        List<Integer> tables) {
+      this(seed, place, addresses, readers, watchers, tables, RestartRules.UNTIMED);
+    }
+  }
 
   /**
    * For operators.
@@ -171,6 +183,11 @@ public final class NodeAgent implements Machine<Object> {
         restartCheck.problem());
   }
 
+  /** See {@link RestartCheck#lacksOnlyProofOfDisk}. */
+  public boolean lacksOnlyProofOfDisk() {
+    return restartCheck != null && restartCheck.lacksOnlyProofOfDisk();
+  }
+
   @Override
   public void start(Context context) {
     List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);
@@ -180,7 +197,9 @@ public final class NodeAgent implements Machine<Object> {
     durable = topology.epoch();
     localReplicas.recover(context);
     diskMarks = new DiskMarks(localReplicas, setting.place(), rows.isEmpty(), context);
-    restartCheck = new RestartCheck(diskMarks, setting.seed().witness(), settings.directoryTicks());
+    restartCheck =
+        new RestartCheck(
+            diskMarks, setting.seed().witness(), settings.directoryTicks(), setting.restartRules());
     if (!topology.equals(Topology.NONE)) {
       settle(context);
       publish(context);

@@ -27,7 +27,7 @@ final class ReportedMarks {
   /** A report may be late, or come from a process that has been replaced. */
   void hear(DiskMark mark) {
     DiskMark known = latest.get(mark.node());
-    if (known == null || mark.serial() > known.serial()) {
+    if (isNewStart(mark)) {
       hasNewStart = true;
       latest.put(mark.node(), mark);
     } else if (mark.start() == known.start() && mark.count() > known.count()) {
@@ -36,6 +36,11 @@ final class ReportedMarks {
     if (latest.get(mark.node()).start() == mark.start()) {
       silence.remove(mark.node());
     }
+  }
+
+  boolean isNewStart(DiskMark mark) {
+    DiskMark known = latest.get(mark.node());
+    return known == null || mark.serial() > known.serial();
   }
 
   void tick() {

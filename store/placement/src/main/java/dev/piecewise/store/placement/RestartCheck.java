@@ -17,12 +17,33 @@ import java.util.Optional;
  * it has compared its {@link DiskMarks} with the record, it has the record's topology or a later
  * one, and its new start is on record, so that the disk as it was before is now known to be old.
  *
+ * <p>Its {@link RestartRules} add two. A record that is well behind the disk had stopped, so later
+ * marks may be missing from both. No mark is written then, so the next start has the same doubt.
+ * And a disk may be a clone whose original still runs: the node outwaits that one's lease, and then
+ * looks whether it has made further marks.
+ *
  * <p>The record is the directory's. If the directory is silent, as after a power cut, it is the
  * witness's. An operator's word stands in for both. See docs/old-disks.md.
  */
 final class RestartCheck {
   private final DiskMarks marks;
   private final String foundingWitness;
+  private final RestartRules rules;
+
+  /** Whether the disk has not been compared, since the record was too far behind it. */
+  private boolean isRecordStale;
+
+  /** Whether the process that last ran on this disk may still answer elsewhere. */
+  private boolean mayHaveRival;
+
+  /** Until that one's lease has run out. They count once {@link #isAnnounced}. */
+  private int leaseTicksLeft;
+
+  /** Whether the witness has acknowledged this start, so that a rival would see it. */
+  private boolean isAnnounced;
+
+  /** Whether the witness gets every mark, and took the last. */
+  private boolean isBeingRecorded;
 
   /** How much longer the directory alone is asked. */
   private int ticksLeft;
@@ -49,13 +70,29 @@ final class RestartCheck {
 
   private Optional<String> problem = Optional.empty();
 
-  RestartCheck(DiskMarks marks, String foundingWitness, int directoryTicks) {
+  RestartCheck(DiskMarks marks, String foundingWitness, int directoryTicks, RestartRules rules) {
+    this.rules = rules;
+    leaseTicksLeft = rules.leaseTicks();
+    // The replicas of any other disk count as lost.
+    mayHaveRival = leaseTicksLeft > 0 && marks.isOriginal();
     this.marks = marks;
     this.foundingWitness = foundingWitness;
     ticksLeft = directoryTicks;
   }
 
   boolean hasPassed() {
+    return isOnRecord() && !mayHaveRival;
+  }
+
+  /**
+   * Whether it has a recent topology, and lacks only what an election from disks needs. Leaders
+   * that have brought all its replicas up to date make up for that.
+   */
+  boolean lacksOnlyProofOfDisk() {
+    return (hasRecentTopology && isRecordStale) || (isOnRecord() && mayHaveRival);
+  }
+
+  private boolean isOnRecord() {
     return hasRecentTopology && (isLogged || isWitnessed) && marks.durable().isPresent();
   }
 
@@ -79,7 +116,12 @@ final class RestartCheck {
   }
 
   Optional<String> problem() {
-    return problem.filter(_ -> !hasPassed());
+    return problem
+        .or(
+            () ->
+                Optional.of(RestartRules.STALE_RECORD)
+                    .filter(_ -> isRecordStale && comparedAt != null))
+        .filter(_ -> !hasPassed());
   }
 
   String witness(Topology topology) {
@@ -103,6 +145,8 @@ final class RestartCheck {
     marks.compare(List.of(), context);
     hasRecentTopology = true;
     isWitnessed = true;
+    isRecordStale = false;
+    mayHaveRival = false;
   }
 
   /** The node {@code isCaughtUp} if it has the topology that came with the mark. */
@@ -113,7 +157,7 @@ final class RestartCheck {
     }
     // If it was logged, another process with this node's id has taken the record since.
     isLogged = false;
-    marks.compare(logged.stream().toList(), context);
+    compareUnlessStale(logged.stream().toList(), context);
     hasComparedWithDirectory = true;
     if (logged.isPresent() && logged.get().start() == context.incarnation()) {
       isLogged = true;
@@ -121,8 +165,27 @@ final class RestartCheck {
     }
   }
 
+  private void compareUnlessStale(List<DiskMark> onRecord, Context context) {
+    isRecordStale =
+        marks.verdict() == DiskVerdict.WAITING
+            && marks.isOriginal()
+            && marks.covers(onRecord)
+            && marks.marksBeyond(onRecord) >= rules.staleAtMarks();
+    if (isRecordStale) {
+      context.mark("stale record found");
+    } else {
+      marks.compare(onRecord, context);
+      mayHaveRival &= marks.verdict() != DiskVerdict.OLD;
+    }
+  }
+
   void tick(Topology topology, Context context) {
     ticksLeft = Math.max(0, ticksLeft - 1);
+    if (isAnnounced) {
+      leaseTicksLeft = Math.max(0, leaseTicksLeft - 1);
+    }
+    // Without a witness, nothing would tell a rival to stop.
+    mayHaveRival &= !witness(topology).equals(Witness.NONE);
     if (ticksLeft > 0 || hasPassed()) {
       return;
     }
@@ -135,8 +198,16 @@ final class RestartCheck {
 
   /** The new mark may be all that it was waiting for. */
   void onMarkSynced(Topology topology, Context context) {
-    if (!hasPassed() && asked == null && witness(topology).equals(comparedAt)) {
+    String location = witness(topology);
+    if (!isOnRecord() && asked == null && location.equals(comparedAt)) {
       askWitness(topology, context);
+    } else if (rules.recordsEveryMark()
+        && isOnRecord()
+        && marks.isOriginal()
+        && !location.equals(Witness.NONE)
+        && !location.equals(asked)) {
+      DiskMark mark = marks.durable().orElseThrow();
+      send(new Witness.RecordStart(location, mark, context.self(Witness.CLIENT)), context);
     }
   }
 
@@ -145,6 +216,10 @@ final class RestartCheck {
     var client = context.self(Witness.CLIENT);
     if (location.equals(Witness.NONE)) {
       problem = Optional.of("the cluster has no witness");
+    } else if (isOnRecord()) {
+      if (leaseTicksLeft == 0) {
+        send(new Witness.Read(location, client), context);
+      }
     } else if (!location.equals(comparedAt)) {
       epochWhenAsked = topology.epoch();
       send(new Witness.Read(location, client), context);
@@ -166,14 +241,29 @@ final class RestartCheck {
     asked = null;
     problem = Optional.empty();
     switch (reply) {
-      case Witness.Contents contents when !hasPassed() -> {
+      case Witness.Contents contents when !isOnRecord() -> {
         return compare(contents, topology, context);
       }
-      case Witness.StartRecorded _ -> {
-        context.mark("start recorded in the witness");
-        isWitnessed = true;
+      case Witness.Contents contents when mayHaveRival && leaseTicksLeft == 0 -> {
+        context.mark("lease outwaited");
+        marks.compare(marks.madeElsewhere(contents.starts()), context);
+        mayHaveRival = false;
       }
-      case Witness.Failed(_, String reason) -> problem = Optional.of(reason);
+      case Witness.StartRecorded _ -> {
+        if (!isOnRecord()) {
+          context.mark("start recorded in the witness");
+        }
+        isWitnessed = true;
+        isAnnounced = true;
+        isBeingRecorded = rules.recordsEveryMark();
+      }
+      case Witness.Failed(_, String reason) -> {
+        problem = Optional.of(reason);
+        // The record is stale from now on, and a snapshot must show that without waiting for ticks.
+        if (isBeingRecorded && marks.advanceBy(RestartRules.STALE_AT_MARKS, context)) {
+          isBeingRecorded = false;
+        }
+      }
       case Witness.Contents _, Witness.Written _, Witness.Superseded _, Witness.Forwarded _ -> {}
     }
     return Optional.empty();
@@ -197,7 +287,7 @@ final class RestartCheck {
       follow(recorded, topology, context);
       return Optional.empty();
     }
-    marks.compare(onRecord, context);
+    compareUnlessStale(onRecord, context);
     isOfAnotherHistory =
         marks.verdict() == DiskVerdict.OLD
             && !topology.equals(Topology.NONE)
@@ -241,7 +331,7 @@ final class RestartCheck {
     }
   }
 
-  /** The directory's mark has replaced every start that is not above it. */
+  /** The directory's mark has replaced every other start that is not above it. */
   private static List<DiskMark> marksIn(Witness.Contents contents, int node) {
     var marks = new ArrayList<DiskMark>();
     if (contents.latest().filter(record -> record.topology().isRemoved(node)).isPresent()) {
@@ -253,6 +343,8 @@ final class RestartCheck {
         .filter(mark -> mark.node() == node)
         .forEach(marks::add);
     long logged = marks.isEmpty() ? 0 : marks.getFirst().serial();
+    marks.replaceAll(
+        mark -> contents.starts().stream().reduce(mark, (a, b) -> b.continues(a) ? b : a));
     contents.starts().stream().filter(start -> start.serial() > logged).forEach(marks::add);
     return marks;
   }

@@ -1,8 +1,11 @@
 package dev.piecewise.store.placement;
 
 import dev.piecewise.machine.Context;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -104,6 +107,8 @@ final class WitnessWriter {
         topologyStore.onWitnessed(record.topology());
         forward(record, context);
       }
+      case Witness.Superseded(_, WitnessRecord latest) when isOfAReplacement(latest) ->
+          fail("the witness has later starts of the directory's nodes than the directory");
       case Witness.Superseded(_, WitnessRecord latest) when mayReplace(latest) -> {
         context.mark("witness record superseded");
         topologyStore.usePositionAfter(latest.position());
@@ -112,6 +117,15 @@ final class WitnessWriter {
       case Witness.Failed(_, String reason) -> fail(reason);
       case Witness.Contents _, Witness.StartRecorded _, Witness.Forwarded _ -> {}
     }
+  }
+
+  /** A record is copied from the log, so one with such a start is from another directory's. */
+  private boolean isOfAReplacement(WitnessRecord latest) {
+    Topology topology = topologyStore.draft();
+    List<Integer> members =
+        topology.remaining(topology.group(ReplicaGroup.DIRECTORY).orElseThrow().members());
+    return latest.marks().stream()
+        .anyMatch(mark -> members.contains(mark.node()) && reportedMarks.isNewStart(mark));
   }
 
   private boolean mayReplace(WitnessRecord latest) {

@@ -25,6 +25,9 @@ final class DrivenNode implements Disk {
   /** Changes when its folder is copied. */
   long place;
 
+  /** For its next start. */
+  RestartRules rules = RestartRules.UNTIMED;
+
   private final Topology founding;
   private final List<Object> syncs = new ArrayList<>();
   private final Context context = context();
@@ -53,7 +56,8 @@ final class DrivenNode implements Disk {
     var addresses = PlacementScenario.addressesOf(ID);
     agent =
         new NodeAgent(
-            new NodeAgent.Setting(founding, place, addresses, List.of(), List.of(), List.of()),
+            new NodeAgent.Setting(
+                founding, place, addresses, List.of(), List.of(), List.of(), rules),
             PlacementSettings.production(60, Optional.empty()));
     agent.start(context);
   }

@@ -273,6 +273,118 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  @Test
+  void aNodePutsEachMarkInTheWitnessItself() {
+    node.rules = RestartRules.AFTER_A_CRASH;
+    node.restart();
+    hearWitness(FOUNDING);
+    long first = start().count();
+    passWithTheWitness(5);
+
+    assertThat(isListed()).isTrue();
+    assertThat(start().count()).isEqualTo(first + 5);
+  }
+
+  /** B236. */
+  @Test
+  void aStaleRecordVouchesForNothingHoweverOftenTheNodeRestarts() {
+    node.pass(3);
+    node.rules = RestartRules.AFTER_A_CRASH;
+    for (int restart = 0; restart < 3; restart++) {
+      node.restart();
+      hearWitness(FOUNDING);
+      hearDirectory(Optional.of(recorded));
+      node.pass(10);
+      assertThat(node.reported()).isEmpty();
+      assertThat(node.sent(Witness.RecordStart.class)).isEmpty();
+      assertThat(notices()).isEmpty();
+      assertThat(node.status().witnessProblem()).contains(RestartRules.STALE_RECORD);
+    }
+
+    node.receive(new DirectoryProtocol.Resume(node.status().start(), 0));
+    node.finishSyncs();
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+  }
+
+  /** B208. */
+  @Test
+  void theRecordIsStaleFromTheFirstMarkThatTheWitnessRefuses() {
+    node.rules = RestartRules.AFTER_A_CRASH;
+    node.restart();
+    hearWitness(FOUNDING);
+    DiskMark last = start();
+    passWithTheWitness(1);
+    node.receive(new Witness.Failed(WITNESS, "not mounted"));
+    node.finishSyncs();
+
+    node.restart();
+    hearWitness(FOUNDING, last);
+    assertThat(node.status().witnessProblem()).contains(RestartRules.STALE_RECORD);
+  }
+
+  @Test
+  void theNodesOwnMarkMakesUpForADirectoryThatWasSilent() {
+    node.pass(60);
+    DiskMark own = node.reported().orElseThrow();
+    node.rules = RestartRules.AFTER_A_CRASH;
+    node.restart();
+    hearWitness(FOUNDING, own);
+    passWithTheWitness(1);
+
+    assertThat(isListed()).isTrue();
+  }
+
+  /** B236. */
+  @Test
+  void andShowsADiskFromThatTimeToBeOld() {
+    Map<Bytes, Object> snapshot = node.snapshot();
+    node.pass(60);
+    DiskMark own = node.reported().orElseThrow();
+    node.restartOn(snapshot);
+    hearWitness(FOUNDING, own);
+
+    assertLostAndThenListed();
+  }
+
+  /** B237. */
+  @Test
+  void whatMayBeACloneCountsOnlyAfterItsOriginalsLeaseAndASecondLook() {
+    outwaitTheLease();
+    assertThat(isListed()).isFalse();
+
+    node.receive(new Witness.Contents(WITNESS, Optional.empty(), List.of(recorded, start())));
+    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+  }
+
+  /** B237. */
+  @Test
+  void aCloneWhoseOriginalHasRunMeanwhileIsOld() {
+    outwaitTheLease();
+    var further =
+        new DiskMark(DrivenNode.ID, recorded.serial(), recorded.start(), recorded.count() + 1);
+    node.receive(new Witness.Contents(WITNESS, Optional.empty(), List.of(further, start())));
+    node.finishSyncs();
+
+    assertLostAndThenListed();
+  }
+
+  private void outwaitTheLease() {
+    node.rules = RestartRules.AFTER_AN_UNKNOWN_END;
+    node.restart();
+    hearWitness(FOUNDING);
+    passWithTheWitness(4);
+    assertThat(node.sent(Witness.Read.class)).hasSize(1);
+    passWithTheWitness(1);
+    assertThat(node.sent(Witness.Read.class)).hasSize(2);
+  }
+
+  private void passWithTheWitness(int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      node.receive(new Witness.StartRecorded(WITNESS, start()));
+      node.pass(1);
+    }
+  }
+
   private void assertLostAndThenListed() {
     assertThat(notices())
         .containsExactly(

@@ -100,6 +100,16 @@ class WitnessWriterTest {
     assertThat(directory.witnessed.get(witness)).isEqualTo(record);
   }
 
+  /** B237. */
+  @Test
+  void norDoesOneWhoseNodesHaveBeenReplacedOverwriteTheRecordOfTheirClones() {
+    var record = new WitnessRecord(1_000, directory.chart(), List.of(new DiskMark(1, 2, 77, 0)));
+    directory.witnessed.put(witness, record);
+    directory.pass(20);
+
+    assertThat(directory.witnessed.get(witness)).isEqualTo(record);
+  }
+
   @Test
   void butItPassesARecordThatHasOnlyALaterPosition() {
     directory.witnessed.put(witness, new WitnessRecord(1_000, directory.chart(), List.of()));

@@ -40,7 +40,8 @@ class WitnessTest {
       cluster.awaitHealthy();
       set(cluster, 1, "k", "saved");
 
-      restartAll(cluster);
+      ALL.forEach(cluster::terminate);
+      ALL.forEach(cluster::start);
       Status status = awaitWaiting(cluster);
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`");
       assertNeverAnswers(cluster.connect(0), "k");

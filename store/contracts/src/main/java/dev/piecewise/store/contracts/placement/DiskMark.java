@@ -14,4 +14,14 @@ public record DiskMark(int node, long serial, long start, long count, long disk)
   public DiskMark(int node, long serial, long start, long count) {
     this(node, serial, start, count, 0);
   }
+
+  /** Whether this is a mark of the same start as another of its node, and no earlier. */
+  public boolean continues(DiskMark other) {
+    return start == other.start && count >= other.count;
+  }
+
+  /** Whether a record that has this mark has no need of another of its node. */
+  public boolean replaces(DiskMark other) {
+    return serial > other.serial || continues(other);
+  }
 }

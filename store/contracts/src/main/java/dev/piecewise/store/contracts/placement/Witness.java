@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /**
  * Storage outside every node's disk, which does not go back when disks do. It holds the directory's
- * latest {@link WitnessRecord}, and the <em>starts</em> of nodes that have restarted without the
- * directory. Each node has a {@link #STORE}, which serves the machines of that node.
+ * latest {@link WitnessRecord}, and the <em>starts</em> of nodes, each with the latest mark that
+ * its node has put there. Each node has a {@link #STORE}, which serves the machines of that node.
  *
  * <p>A request names the witness by its <em>location</em>, which only the store interprets. A
  * location must have been claimed for this cluster's founding. The store never claims one: a folder
@@ -40,13 +40,16 @@ public final class Witness {
   /** Answered by {@link Contents}. */
   public record Read(String location, Ref<Reply> client) implements Request {}
 
-  /** Adds a start of the client's node, durably. Answered by {@link StartRecorded}. */
+  /**
+   * Adds a start of the client's node, or a later mark of it, durably. Answered by {@link
+   * StartRecorded}.
+   */
   public record RecordStart(String location, DiskMark mark, Ref<Reply> client) implements Request {}
 
   /**
    * Adds a record, durably. Answered by {@link Written} or {@link Superseded}. Once it is durable,
-   * the store may delete the earlier records, and each start whose serial is below that of the
-   * record's mark for the same node, or which is that mark's own start, or whose node is removed.
+   * the store may delete the earlier records, and each start that a mark of the record {@linkplain
+   * DiskMark#replaces replaces}, or whose node is removed.
    */
   public record Write(String location, WitnessRecord record, Ref<Reply> client)
       implements Request {}

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What the directory's leader copies to the {@link Witness}, after its log has committed all of it.
@@ -14,6 +15,17 @@ import java.util.List;
 public record WitnessRecord(long position, Topology topology, List<DiskMark> marks) {
   public WitnessRecord {
     marks = List.copyOf(marks);
+  }
+
+  /** For a former witness, to which the write of this position may still be on its way. */
+  public WitnessRecord after(long latestThere) {
+    return at(Math.max(position, latestThere) + 1);
+  }
+
+  /** Empty unless the cluster had gone on from that witness to another. */
+  public Optional<String> successorOf(String location) {
+    return Optional.of(topology.witness())
+        .filter(named -> !named.equals(location) && !named.equals(Witness.NONE));
   }
 
   public WitnessRecord at(long otherPosition) {

@@ -40,7 +40,27 @@ final class OldDiskChecks {
   private OldDiskChecks() {}
 
   static List<Check> all() {
-    return List.of(anyDisks(), anyCrashes(), powerCut(), newWitness(), hungWitness());
+    return List.of(
+        anyDisks(), anyCrashes(), powerCut(), newWitness(), hungWitness(), staleRecord());
+  }
+
+  /** Every start follows an unknown end, and each node records its own marks. */
+  private static Check staleRecord() {
+    return Check.named("placement.old-disks.stale-record")
+        .of(
+            watched(SITES.restartingBy(RecordEvidenceMonitor.RULES))
+                .watchedBy("evidence", RecordEvidenceMonitor::new))
+        .within(PlacementPieces.anyOperator(DIRECTORY, List.of(), 0))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.OLDER_DISK))
+        .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
+        .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
+        .invariant(
+            "a stale record vouches for no disk", RecordEvidenceMonitor::noStaleRecordVouches)
+        .invariant(
+            "a start outwaits the lease of the one before",
+            RecordEvidenceMonitor::everyLeaseIsOutwaited)
+        .reachesMark("stale record found", "lease outwaited", "old disk found")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
   }
 
   private static Check anyDisks() {

@@ -22,6 +22,7 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
+import dev.piecewise.store.placement.RestartRules;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -38,8 +39,10 @@ import java.util.stream.IntStream;
  * @param replicas how many a group should have, once there are enough nodes
  * @param spares how many more nodes run, with empty disks, and may join
  * @param hung the witnesses that never answer
+ * @param restartRules those of every start
  */
-public record PlacementScenario(Topology founding, int replicas, int spares, List<String> hung) {
+public record PlacementScenario(
+    Topology founding, int replicas, int spares, List<String> hung, RestartRules restartRules) {
   private static final String WITNESS = "witness";
 
   /** The checker fires timers at any time, so their lengths mean nothing here. */
@@ -58,7 +61,7 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
       new PlacementSettings.Patience(12, 12, Optional.empty());
 
   public PlacementScenario(Topology founding, int replicas, int spares) {
-    this(founding, replicas, spares, List.of());
+    this(founding, replicas, spares, List.of(), RestartRules.UNTIMED);
   }
 
   public static PlacementScenario of(
@@ -92,7 +95,11 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
                         it.role()))
             .toList();
     return new PlacementScenario(
-        founding.with(new Topology(founding.epoch(), members, List.of())), replicas, spares, hung);
+        founding.with(new Topology(founding.epoch(), members, List.of())),
+        replicas,
+        spares,
+        hung,
+        restartRules);
   }
 
   PlacementScenario growingTo(int wantedReplicas) {
@@ -100,7 +107,11 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
   }
 
   PlacementScenario whoseWitnessHangs() {
-    return new PlacementScenario(founding, replicas, spares, List.of(WITNESS));
+    return new PlacementScenario(founding, replicas, spares, List.of(WITNESS), restartRules);
+  }
+
+  PlacementScenario restartingBy(RestartRules rules) {
+    return new PlacementScenario(founding, replicas, spares, hung, rules);
   }
 
   /** The model of the witness, which placement needs beside it. */
@@ -164,7 +175,8 @@ public record PlacementScenario(Topology founding, int replicas, int spares, Lis
         founding.member(node).map(ClusterMember::addresses).orElse(addressesOf(node)),
         readers,
         List.of(Placement.WATCHER.at(node)),
-        List.of());
+        List.of(),
+        restartRules);
   }
 
   public static Piece anyTenant() {

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
  */
 public record GenerationAdmin(
     NodeGeneration generation,
+    NodeLease lease,
     WitnessPoller poller,
     WitnessAccess access,
     WitnessForwarding forwarding) {

@@ -3,9 +3,11 @@ package dev.piecewise.store.server.generation;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.server.generation.Credentials.Standing;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Who a node takes its peers to be.
@@ -34,6 +36,18 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
 
   boolean hasMoved() {
     return addressOf(self).isPresent() && !isAtHome();
+  }
+
+  /** The other nodes that may hold replicas. Without a topology, all that are described. */
+  List<Integer> otherHolders() {
+    Stream<Integer> holders =
+        topology.equals(Topology.NONE)
+            ? described.keySet().stream().sorted()
+            : topology.members().stream()
+                .filter(member -> member.role() != ClusterMember.Role.REMOVED)
+                .filter(member -> member.role() != ClusterMember.Role.COORDINATOR_ONLY)
+                .map(ClusterMember::id);
+    return holders.filter(node -> node != self).toList();
   }
 
   PeerAddresses addresses() {

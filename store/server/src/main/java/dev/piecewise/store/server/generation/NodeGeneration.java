@@ -7,6 +7,7 @@ import dev.piecewise.store.server.generation.GenerationState.Stores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -79,8 +80,18 @@ public final class NodeGeneration implements Admission {
     return stopping;
   }
 
+  public boolean mayAnswerUnder(NodeLease lease) {
+    // In this order, since a lease is renewed only after what was read is known.
+    return lease.isHeld() && !stopping && !state.isSuperseded();
+  }
+
   public PeerAddresses addresses() {
     return membership.addresses();
+  }
+
+  /** The peers from which a recovery could go on without this node. */
+  public List<Integer> possibleSurvivors() {
+    return membership.otherHolders();
   }
 
   /** Whether the node's topology has it at another address. */

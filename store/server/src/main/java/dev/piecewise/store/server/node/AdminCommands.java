@@ -87,7 +87,8 @@ final class AdminCommands implements AutoCloseable {
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
     history = new ProgressHistory(node);
-    witnessAdmin = new WitnessAdmin(node, witnessAccess, generations.generation());
+    witnessAdmin =
+        new WitnessAdmin(node, witnessAccess, generations.generation(), generations.lease());
     reconciliations = new Reconciliations(node);
     backupRelay = new BackupRelay(node);
     feedDiskGuard = new FeedDiskGuard(node, folder, monitor);
@@ -111,7 +112,8 @@ final class AdminCommands implements AutoCloseable {
           eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
       case String it when it.equals("ACL") ->
           eventually(() -> access.service().takeStep(words.subList(1, words.size())));
-      case String it when it.equals("BACKUP") -> backupRelay.answer(words.subList(1, words.size()));
+      case String it when it.equals("BACKUP") ->
+          backupRelay.answer(words.subList(1, words.size())).thenApply(this::underLease);
       case String it when it.equals("WITNESS") ->
           eventually(() -> witnessAdmin.answer(words.subList(1, words.size())));
       case String it when words.size() == 2 && it.equals("UPGRADE") ->
@@ -125,6 +127,11 @@ final class AdminCommands implements AutoCloseable {
                       .answer(words.subList(1, words.size())));
       default -> refusal("PIECEWISE takes CONFIG, NODE, CHART, or CHANGE and what to change");
     };
+  }
+
+  /** An empty answer has a backup or a feed ask another replica. */
+  private Bytes underLease(Bytes answer) {
+    return generations.generation().mayAnswerUnder(generations.lease()) ? answer : Bytes.EMPTY;
   }
 
   /** For work that does not block, and so needs no thread. */

@@ -18,13 +18,38 @@ public record DiskReport(
     long start,
     String witness,
     String witnessProblem,
-    List<String> formerWitnesses) {
+    List<String> formerWitnesses,
+    Lease lease) {
+  /**
+   * Why the node has no lease, if so.
+   *
+   * @param awaited the peers that are silent, while the witness is out of reach too
+   * @param replaced whether another process has started with its id
+   */
+  public record Lease(List<Integer> awaited, boolean replaced) {}
+
   /** Stands for the report of a node from before there were witnesses. */
   public static final DiskReport UNWITNESSED =
       new DiskReport(DiskVerdict.CURRENT, 0, null, null, List.of());
 
   public DiskReport {
     formerWitnesses = List.copyOf(Objects.requireNonNullElse(formerWitnesses, List.of()));
+    lease = Objects.requireNonNullElse(lease, new Lease(List.of(), false));
+  }
+
+  /** That of a node which has its lease. */
+  public DiskReport(
+      DiskVerdict verdict,
+      long start,
+      String witness,
+      String witnessProblem,
+      List<String> formerWitnesses) {
+    this(verdict, start, witness, witnessProblem, formerWitnesses, null);
+  }
+
+  /** Whether it answers no client until the witness or its peers return, or {@code resume}. */
+  public boolean awaitsLease() {
+    return !lease.awaited().isEmpty();
   }
 
   /** Whether only the directory, a witness that returns, or {@code resume} can end its wait. */

@@ -6,9 +6,12 @@ import dev.piecewise.runtime.StartRefused;
 import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.generation.GenerationState;
+import dev.piecewise.store.server.generation.LeaseRenewer;
 import dev.piecewise.store.server.generation.NodeGeneration;
+import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.generation.WitnessPoller;
 import dev.piecewise.store.server.version.NodeVersion;
 import dev.piecewise.store.server.version.VersionAdmission;
@@ -18,16 +21,19 @@ import dev.piecewise.store.server.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
 final class GenerationWiring implements AutoCloseable {
   private final Path folder;
   private final NodeGeneration generation;
+  private final NodeLease lease = new NodeLease(Uptime.SYSTEM);
 
   /** Null until the node serves. */
   private WitnessPoller poller;
 
+  private LeaseRenewer renewer;
   private WitnessForwarding forwarding;
 
   GenerationWiring(ClusterConfig config, int id, Path folder) throws IOException {
@@ -53,8 +59,16 @@ final class GenerationWiring implements AutoCloseable {
             new WitnessAccess(folder, founding),
             forwarding,
             WitnessLocation.storedIn(folder),
-            Uptime.SYSTEM,
-            generation::learn);
+            generation::learn,
+            mark -> {
+              if (mark.node() == node.id()) {
+                lease.onStartOnRecord(mark.serial());
+              }
+            });
+    var peers = new LeaseRenewer.Peers(generation::possibleSurvivors, node::roundTrip);
+    renewer = new LeaseRenewer(lease, poller, peers, Uptime.SYSTEM);
+    // Another node's coordinator has a lease of its own, and would pass this node's answers on.
+    node.restrict(Set.of(Shard.REPLICA, Shard.CLIENT), this::holdsLease);
     generation.listen(
         new NodeGeneration.Listener() {
           @Override
@@ -82,7 +96,15 @@ final class GenerationWiring implements AutoCloseable {
             onFailure.accept(failure);
           }
         });
-    poller.start();
+  }
+
+  /** The node's network has been started. */
+  void keepLease() {
+    renewer.start();
+  }
+
+  NodeLease lease() {
+    return lease;
   }
 
   void noteTopology(Topology topology) {
@@ -90,20 +112,25 @@ final class GenerationWiring implements AutoCloseable {
     topology.settings().ifPresent(settings -> poller.moveTo(settings.witness()));
   }
 
-  /** Whether the node may take a client's request now. */
+  /** False for the moment that the node needs to learn whether it has a lease, or to stop. */
   boolean mayServe() {
     // In this order, since a try ends only after what it has read is known.
-    return poller.hasTriedLately() && !generation.isStopping();
+    return (renewer.hasTriedLately() || lease.isHeld()) && !generation.isStopping();
+  }
+
+  /** Whether what the node's machines have said until now may be passed on. */
+  boolean holdsLease() {
+    return generation.mayAnswerUnder(lease);
   }
 
   GenerationAdmin admin(WitnessAccess access) {
-    return new GenerationAdmin(generation, poller, access, forwarding);
+    return new GenerationAdmin(generation, lease, poller, access, forwarding);
   }
 
   @Override
   public void close() {
-    if (poller != null) {
-      poller.close();
+    if (renewer != null) {
+      renewer.close();
     }
     generation.close();
   }

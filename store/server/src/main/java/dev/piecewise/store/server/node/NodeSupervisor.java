@@ -117,6 +117,7 @@ public final class NodeSupervisor {
   private void tendFolder() {
     var quarantine = new Quarantine(folder);
     try {
+      node.noteRestart();
       node.noteWork();
       node.noteGrowth();
       if (!announced && !quarantine.list().isEmpty() && node.hasRecovered()) {

@@ -29,6 +29,7 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import dev.piecewise.store.placement.ReplicaSupervisor;
+import dev.piecewise.store.placement.RestartRules;
 import dev.piecewise.store.placement.UserProtocol;
 import dev.piecewise.store.placement.UserReplica;
 import dev.piecewise.store.replication.Replication;
@@ -64,10 +65,16 @@ public final class NodeWiring {
   private final ShardMap map;
   private final int node;
   private final String witness;
+  private final RestartRules restartRules;
   private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
 
   /** Takes the witness that the node's folder names, which counts until a topology does. */
   NodeWiring(ClusterConfig config, int node, String witness) {
+    this(config, node, witness, RestartRules.UNTIMED);
+  }
+
+  NodeWiring(ClusterConfig config, int node, String witness, RestartRules restartRules) {
+    this.restartRules = restartRules;
     this.witness = witness;
     this.config = config;
     this.map = config.shardMap();
@@ -208,7 +215,8 @@ public final class NodeWiring {
         Stream.concat(
                 watchers().stream(), Stream.of(UserProtocol.replicaAt(node).as(Placement.WATCHER)))
             .toList(),
-        tables);
+        tables,
+        restartRules);
   }
 
   private List<Ref<Topology>> watchers() {

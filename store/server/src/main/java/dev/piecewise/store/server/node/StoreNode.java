@@ -66,6 +66,7 @@ public final class StoreNode implements AutoCloseable {
 
   private final ClusterConfig config;
   private final Path folder;
+  private final RunMarker runMarker;
   private final NodeWiring nodeWiring;
   private final Codec codec = NodeWiring.codec();
   private final Monitor monitor = new Monitor();
@@ -91,7 +92,8 @@ public final class StoreNode implements AutoCloseable {
     this.config = config;
     this.folder = folder.toAbsolutePath().normalize();
     this.storedWitness = WitnessLocation.storedIn(folder);
-    this.nodeWiring = new NodeWiring(config, id, storedWitness);
+    this.runMarker = new RunMarker(this.folder);
+    this.nodeWiring = new NodeWiring(config, id, storedWitness, runMarker.restartRules());
     // No machine runs before the founding is known.
     this.witnessAccess =
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
@@ -131,7 +133,12 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private WitnessStore witnessStore() {
-    return new WitnessStore(witnessAccess, codec, generations.generation()::ofWitness, node::send);
+    return new WitnessStore(
+        witnessAccess,
+        codec,
+        generations.generation()::ofWitness,
+        generations.lease()::onOwnMark,
+        node::send);
   }
 
   private List<Integer> tables() {
@@ -285,7 +292,13 @@ public final class StoreNode implements AutoCloseable {
   private void serve(ConfigSource configSource, ClusterSecret secret) {
     access = new AccessWiring(node, version, secret, config.connectivity().secure());
     generations.start(node, config.founding().id(), codec, onFailure);
+    try {
+      runMarker.onStart();
+    } catch (IOException failure) {
+      throw cannotUse(folder, failure);
+    }
     node.start(nodeWiring.machines());
+    generations.keepLease();
     // Its replicas catch up meanwhile.
     JitWarmup.runIfItWasBusy(folder);
     if (JitWarmup.wasBusy(folder)) {
@@ -318,7 +331,7 @@ public final class StoreNode implements AutoCloseable {
             new OperatorToken(secret)::prove,
             adminCommands::answer,
             () -> generations.mayServe() && access.mayServe(),
-            generations::mayServe,
+            generations::holdsLease,
             nodeWiring.clientMemoryBytes());
     JitWarmup.pingOnce(node, nodeWiring.coordinators(), settings);
     try {
@@ -333,6 +346,29 @@ public final class StoreNode implements AutoCloseable {
     if (monitor.readiness() != Readiness.STOPPED) {
       monitor.stop();
       GracefulStop.run(node, door);
+      noteOrderlyStop();
+    }
+  }
+
+  /** Once nothing more can be acknowledged, the disk needs no record to show that it is whole. */
+  private void noteOrderlyStop() {
+    node.restrict(Set.copyOf(NodeWiring.interfaces()), () -> false);
+    generations.close();
+    try {
+      if (new RestartProgress(node).hasPassed()) {
+        runMarker.onStop();
+      }
+    } catch (IOException _) {
+      // The next start takes this for a crash.
+    }
+  }
+
+  void noteRestart() throws IOException {
+    var restart = new RestartProgress(node);
+    if (restart.hasPassed()) {
+      runMarker.onPassed();
+    } else {
+      restart.resumeIfCaughtUp();
     }
   }
 

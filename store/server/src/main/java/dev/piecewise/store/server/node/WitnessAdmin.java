@@ -7,6 +7,7 @@ import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.server.generation.NodeGeneration;
+import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import java.io.IOException;
@@ -40,8 +41,10 @@ public final class WitnessAdmin {
   private final Node node;
   private final WitnessAccess access;
   private final NodeGeneration generation;
+  private final NodeLease lease;
 
-  WitnessAdmin(Node node, WitnessAccess access, NodeGeneration generation) {
+  WitnessAdmin(Node node, WitnessAccess access, NodeGeneration generation, NodeLease lease) {
+    this.lease = lease;
     this.generation = generation;
     this.node = node;
     this.access = access;
@@ -85,7 +88,8 @@ public final class WitnessAdmin {
         agent.start(),
         agent.witness().equals(Witness.NONE) ? null : access.describe(agent.witness()),
         agent.witnessProblem().or(() -> directoryProblem).orElse(null),
-        agent.chart().formerWitnesses().stream().map(access::describe).toList());
+        agent.chart().formerWitnesses().stream().map(access::describe).toList(),
+        new DiskReport.Lease(lease.awaited(), lease.isReplaced()));
   }
 
   /**
@@ -129,6 +133,10 @@ public final class WitnessAdmin {
               } else if (agent.disk() == DiskVerdict.WAITING) {
                 log.warn("An operator says that this node's disk is current.");
                 node.send(DirectoryProtocol.HOST.at(node.id()), order);
+              }
+              if (!lease.awaited().isEmpty()) {
+                log.warn("An operator says that nodes {} are down.", lease.awaited());
+                lease.excuseTheSilent();
               }
               return Outcome.DONE;
             });

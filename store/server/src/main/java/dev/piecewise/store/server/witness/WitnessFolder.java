@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.server.witness.WitnessFile.Kind;
 import dev.piecewise.store.server.witness.WitnessFile.Name;
 import java.io.IOException;
@@ -115,6 +116,11 @@ public record WitnessFolder(Path path, String founding) {
   /** The name of the latest file, which costs only a listing. */
   public Name latestName() throws IOException {
     return ownNames().getLast();
+  }
+
+  /** The marks that the nodes of a generation have put here themselves, which costs a listing. */
+  public List<DiskMark> starts(long generation) throws IOException {
+    return new WitnessStarts(this, generation).list();
   }
 
   /** The latest file. If that is damaged, no earlier one stands in for it. */

@@ -32,7 +32,7 @@ public record WitnessForwarding(Codec codec) {
       isInUse |=
           name.generation() == generation && before.topology().epoch() > record.topology().epoch();
     }
-    WitnessRecord next = record.at(name.index() + 1);
+    WitnessRecord next = record.after(name.index());
     if (isInUse
         || folder
             .write(name.generation(), next.position(), Bytes.wrap(codec.encode(next)))
@@ -44,12 +44,13 @@ public record WitnessForwarding(Codec codec) {
 
   /** Empty unless the cluster has gone on from this location to another witness. */
   public Optional<String> successorOf(String location, WitnessFolder folder) throws IOException {
-    WitnessFile latest = folder.latest();
-    if (latest.kind() != WitnessFile.Kind.RECORD) {
-      return Optional.empty();
-    }
-    var record = (WitnessRecord) codec.decode(latest.payload().unwrap());
-    return Optional.of(record.topology().witness())
-        .filter(named -> !named.equals(location) && !named.equals(Witness.NONE));
+    return recordIn(folder).flatMap(record -> record.successorOf(location));
+  }
+
+  /** Empty if the latest file is only a claim. */
+  public Optional<WitnessRecord> recordIn(WitnessFolder folder) throws IOException {
+    return Optional.of(folder.latest())
+        .filter(latest -> latest.kind() == WitnessFile.Kind.RECORD)
+        .map(latest -> (WitnessRecord) codec.decode(latest.payload().unwrap()));
   }
 }

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The starts that nodes have recorded in a witness while the directory was out. Each is an empty
- * file whose name holds the mark, so it cannot be torn, and one listing reads them all.
+ * The latest mark of each start, as its node has recorded it in a witness. Each is an empty file
+ * whose name holds the mark, so it cannot be torn, and one listing reads them all.
  */
 record WitnessStarts(WitnessFolder folder, long generation) {
   private static final Pattern NAME =
@@ -28,6 +28,11 @@ record WitnessStarts(WitnessFolder folder, long generation) {
       file.force(true);
     }
     DurableFiles.force(folder.path());
+    for (DiskMark earlier : list()) {
+      if (earlier.node() == mark.node() && mark.continues(earlier) && !mark.equals(earlier)) {
+        delete(earlier);
+      }
+    }
   }
 
   void delete(DiskMark mark) throws IOException {

@@ -15,35 +15,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** An adapter that serves a node's {@link Witness#STORE} from {@link WitnessFolder}s. */
 public final class WitnessStore implements Machine<Witness.Request> {
+  /** A start that has made so many marks has looked whether the one before it still ran. */
+  private static final int MARKS_TO_FORGET = 60;
+
   private final WitnessAccess access;
   private final Codec codec;
   private final LongSupplier nodeGeneration;
+  private final Consumer<DiskMark> onOwnMark;
   private final BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender;
 
   /**
    * Makes a store.
    *
    * @param nodeGeneration a witness of any other generation is neither believed nor changed
+   * @param onOwnMark is given each mark of this node before it is recorded
    * @param sender called on a witness's thread
    */
   public WitnessStore(
       WitnessAccess access,
       Codec codec,
       LongSupplier nodeGeneration,
+      Consumer<DiskMark> onOwnMark,
       BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender) {
     this.access = access;
     this.codec = codec;
     this.nodeGeneration = nodeGeneration;
+    this.onOwnMark = onOwnMark;
     this.sender = sender;
   }
 
   @Override
   public void receive(Witness.Request request, Context context) {
+    if (request instanceof Witness.RecordStart start) {
+      onOwnMark.accept(start.mark());
+    }
     var _ = answer(request).thenAccept(reply -> sender.accept(request.client(), reply));
   }
 
@@ -103,8 +114,9 @@ public final class WitnessStore implements Machine<Witness.Request> {
   }
 
   /**
-   * Deletes the starts that a durable record has replaced or whose node it removes, and returns the
-   * others.
+   * Returns the starts that a durable record has not replaced. It deletes those of removed nodes,
+   * and those that a later start has long replaced. A node's present start stays, so that a listing
+   * shows it to the process that it has replaced.
    */
   private static List<DiskMark> prune(WitnessStarts starts, WitnessRecord record)
       throws IOException {
@@ -113,12 +125,12 @@ public final class WitnessStore implements Machine<Witness.Request> {
     var kept = new ArrayList<DiskMark>();
     for (DiskMark start : starts.list()) {
       DiskMark mark = logged.get(start.node());
-      boolean isReplaced =
-          mark != null && (start.serial() < mark.serial() || start.start() == mark.start());
-      if (isReplaced || record.topology().isRemoved(start.node())) {
+      if (record.topology().isRemoved(start.node())) {
         starts.delete(start);
-      } else {
+      } else if (mark == null || !mark.replaces(start)) {
         kept.add(start);
+      } else if (mark.start() != start.start() && mark.count() >= MARKS_TO_FORGET) {
+        starts.delete(start);
       }
     }
     return kept;

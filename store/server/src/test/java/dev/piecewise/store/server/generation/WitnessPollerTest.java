@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.Codec;
+import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.server.node.RecordingPlan;
@@ -15,8 +17,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +41,9 @@ class WitnessPollerTest {
   private final AtomicLong read = new AtomicLong(-1);
   private WitnessFolder witness;
   private WitnessAccess access;
+  private WitnessPoller poller;
+  private NodeLease lease;
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
   @BeforeEach
   void claim() throws IOException {
@@ -43,38 +52,55 @@ class WitnessPollerTest {
     access = new WitnessAccess(data, FOUNDING);
   }
 
+  private LeaseRenewer renewer(LongSupplier clock) {
+    lease = new NodeLease(clock);
+    poller =
+        new WitnessPoller(
+            access, FORWARDING, "witness", read::set, mark -> lease.onStartOnRecord(mark.serial()));
+    var peers =
+        new LeaseRenewer.Peers(
+            () -> List.of(1, 2),
+            peer ->
+                silent.contains(peer)
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.completedFuture(null));
+    return new LeaseRenewer(lease, poller, peers, clock);
+  }
+
   @Test
-  void afterAPauseNoRequestIsTakenBeforeTheNextTry() throws Exception {
-    try (var poller = new WitnessPoller(access, FORWARDING, "witness", uptime::get, read::set)) {
-      assertThat(poller.hasTriedLately()).isTrue();
+  void afterAPauseThereIsNoLeaseBeforeTheWitnessHasBeenRead() throws Exception {
+    silent.add(1);
+    try (var renewer = renewer(uptime::get)) {
+      await(lease::isHeld);
       witness.begin(GENERATION);
+      pause();
+      assertThat(renewer.hasTriedLately()).isFalse();
+      assertThat(lease.isHeld()).isFalse();
 
-      uptime.addAndGet(WitnessPoller.VALIDITY.toMillis());
-
-      assertThat(poller.hasTriedLately()).isFalse();
-      poller.start();
-      awaitTry(poller);
-      while (read.get() != GENERATION) {
-        Thread.sleep(10);
-      }
+      renewer.start();
+      await(lease::isHeld);
+      assertThat(read).hasValue(GENERATION);
     }
   }
 
   @Test
   void aNodeThatKnowsOnlyAFormerWitnessReadsItsSuccessor() throws Exception {
-    try (var poller = new WitnessPoller(access, FORWARDING, "witness", uptime::get, read::set)) {
-      var settings = new ClusterSettings(1, "next", List.of("witness"));
-      var moved = new Topology(1, List.of(), List.of(), Optional.of(settings), Optional.empty());
-      witness.write(0, 1, Bytes.wrap(CODEC.encode(new WitnessRecord(1, moved, List.of()))));
+    try (var renewer = renewer(uptime::get)) {
+      nameASuccessor();
       new WitnessFolder(data.resolve("next"), FOUNDING).begin(GENERATION);
+      pause();
 
-      uptime.addAndGet(WitnessPoller.VALIDITY.toMillis());
-
-      poller.start();
-      while (read.get() != GENERATION) {
-        Thread.sleep(10);
-      }
+      renewer.start();
+      await(() -> read.get() == GENERATION);
       assertThat(poller.location()).isEqualTo("witness");
+    }
+  }
+
+  @Test
+  void aFormerWitnessGivesNoLease() throws Exception {
+    nameASuccessor();
+    try (var _ = renewer(uptime::get)) {
+      assertThat(lease.isHeld()).isFalse();
     }
   }
 
@@ -82,11 +108,12 @@ class WitnessPollerTest {
   void aWitnessThatHangsDoesNotStopService() throws Exception {
     var release = new CompletableFuture<Void>();
     var _ = access.submit("witness", _ -> release.join());
-    try (var poller = new WitnessPoller(access, FORWARDING, "witness", uptime::get, read::set)) {
-      poller.start();
+    try (var renewer = renewer(uptime::get)) {
+      renewer.start();
       for (int pause = 0; pause < 20; pause++) {
-        uptime.addAndGet(WitnessPoller.VALIDITY.toMillis());
-        awaitTry(poller);
+        pause();
+        await(renewer::hasTriedLately);
+        assertThat(lease.isHeld()).isTrue();
       }
       assertThat(read).hasValue(-1);
     } finally {
@@ -94,21 +121,69 @@ class WitnessPollerTest {
     }
   }
 
+  /** B238. */
   @Test
-  void aTryThatAPauseHasCutInTwoDoesNotCount() {
-    try (var poller =
-        new WitnessPoller(
-            access,
-            FORWARDING,
-            "witness",
-            () -> uptime.getAndAdd(WitnessPoller.VALIDITY.toMillis()),
-            read::set)) {
-      assertThat(poller.hasTriedLately()).isFalse();
+  void withoutTheWitnessAndOnePeerOnlyAnOperatorGivesALeaseAndOnlyForThatOutage() throws Exception {
+    DurableFiles.erase(witness.path());
+    silent.add(2);
+    try (var renewer = renewer(uptime::get)) {
+      renewer.start();
+      await(renewer::hasTriedLately);
+      assertThat(lease.isHeld()).isFalse();
+      assertThat(lease.awaited()).containsExactly(2);
+
+      lease.excuseTheSilent();
+      assertThat(isHeldAfterAPause(renewer)).isTrue();
+      silent.clear();
+      assertThat(isHeldAfterAPause(renewer)).isTrue();
+      silent.add(2);
+      assertThat(isHeldAfterAPause(renewer)).isFalse();
     }
   }
 
-  private static void awaitTry(WitnessPoller poller) throws InterruptedException {
-    while (!poller.hasTriedLately()) {
+  /** B237. */
+  @Test
+  void aLaterStartOfItsIdEndsTheLeaseUntilTheNodeHasTakenTheRecordBack() throws Exception {
+    try (var renewer = renewer(uptime::get)) {
+      lease.onOwnMark(new DiskMark(0, 1, 11, 0));
+      var record = new WitnessRecord(1, Topology.NONE, List.of(new DiskMark(0, 2, 22, 0)));
+      witness.write(0, 1, Bytes.wrap(CODEC.encode(record)));
+      pause();
+      renewer.start();
+      await(lease::isReplaced);
+      assertThat(isHeldAfterAPause(renewer)).isFalse();
+
+      lease.onOwnMark(new DiskMark(0, 3, 11, 1));
+      assertThat(lease.isHeld()).isTrue();
+    }
+  }
+
+  @Test
+  void aTryThatAPauseHasCutInTwoDoesNotCount() {
+    try (var renewer = renewer(() -> uptime.getAndAdd(NodeLease.VALIDITY.toMillis()))) {
+      assertThat(renewer.hasTriedLately()).isFalse();
+      assertThat(lease.isHeld()).isFalse();
+    }
+  }
+
+  private void nameASuccessor() throws IOException {
+    var settings = new ClusterSettings(1, "next", List.of("witness"));
+    var moved = new Topology(1, List.of(), List.of(), Optional.of(settings), Optional.empty());
+    witness.write(0, 1, Bytes.wrap(CODEC.encode(new WitnessRecord(1, moved, List.of()))));
+  }
+
+  private boolean isHeldAfterAPause(LeaseRenewer renewer) throws InterruptedException {
+    pause();
+    await(renewer::hasTriedLately);
+    return lease.isHeld();
+  }
+
+  private void pause() {
+    uptime.addAndGet(NodeLease.VALIDITY.toMillis());
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
       Thread.sleep(10);
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
@@ -37,7 +38,7 @@ class WitnessStoreTest {
     new WitnessFolder(dir.resolve("witness"), FOUNDING).claimForFounding("founder");
     access = new WitnessAccess(dir.resolve("node"), FOUNDING);
     var codec = Codec.of(List.of(), List.of(WitnessRecord.class));
-    store = new WitnessStore(access, codec, generation::get, (_, _) -> {});
+    store = new WitnessStore(access, codec, generation::get, _ -> {}, (_, _) -> {});
   }
 
   private Witness.Reply read(String location) {
@@ -68,11 +69,35 @@ class WitnessStoreTest {
     assertThat(read(HERE))
         .isEqualTo(new Witness.Contents(HERE, Optional.empty(), List.of(earlier, rival, logged)));
 
-    WitnessRecord record = record(1, new DiskMark(1, 5, Long.MIN_VALUE, 8));
+    WitnessRecord record = record(1, new DiskMark(1, 5, Long.MIN_VALUE, 80));
 
     assertThat(write(record)).isEqualTo(new Witness.Written(HERE, record, List.of(rival, other)));
     assertThat(read(HERE))
-        .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(rival)));
+        .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(rival, logged)));
+  }
+
+  @Test
+  void aLaterMarkThanTheRecordsIsKeptAndSoIsThatOfAProcessWhichHasJustBeenReplaced() {
+    var replaced = new DiskMark(1, 4, 40, 99);
+    var later = new DiskMark(1, 5, 50, 3);
+    List.of(replaced, new DiskMark(1, 5, 50, 2), later).forEach(this::recordStart);
+
+    WitnessRecord record = record(1, new DiskMark(1, 5, 50, 1));
+    assertThat(write(record)).isEqualTo(new Witness.Written(HERE, record, List.of(later)));
+    assertThat(read(HERE))
+        .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(replaced, later)));
+  }
+
+  /** The write had hung, so the directory has not gone on from its position. */
+  @Test
+  void aWriteThatLandsLateDoesNotMakeAFormerWitnessForgetItsSuccessor() {
+    var settings = new ClusterSettings(1, "../next", List.of(HERE));
+    var moved = new Topology(1, List.of(), List.of(), Optional.of(settings), Optional.empty());
+    write(record(3));
+    store.answer(new Witness.Forward(HERE, new WitnessRecord(7, moved, List.of()), CLIENT)).join();
+
+    write(record(7));
+    assertThat(((Witness.Contents) read(HERE)).latest().orElseThrow().topology()).isEqualTo(moved);
   }
 
   @Test

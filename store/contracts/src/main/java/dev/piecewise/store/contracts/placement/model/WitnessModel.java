@@ -97,6 +97,7 @@ public final class WitnessModel implements SharedModel<Witness.Request> {
               latestAt(location),
               kept.stream().filter(start -> start.node() == client.node()).toList());
       case Witness.RecordStart(_, DiskMark mark, _) -> {
+        kept.removeIf(earlier -> earlier.node() == mark.node() && mark.continues(earlier));
         kept.add(mark);
         yield new Witness.StartRecorded(location, mark);
       }
@@ -119,19 +120,18 @@ public final class WitnessModel implements SharedModel<Witness.Request> {
   private Witness.Reply forward(String location, WitnessRecord record) {
     WitnessRecord before = latest.get(location);
     if (before == null) {
-      latest.put(location, record.at(1));
+      latest.put(location, record.after(0));
     } else if (!before.isAfterLeaving(location)) {
       if (before.topology().epoch() > record.topology().epoch()) {
         return new Witness.Failed(location, "in use again");
       }
-      latest.put(location, record.at(before.position() + 1));
+      latest.put(location, record.after(before.position()));
     }
     return new Witness.Forwarded(location, latest.get(location).topology().witness());
   }
 
   private static boolean replaces(DiskMark mark, DiskMark start) {
-    return mark.node() == start.node()
-        && (start.serial() < mark.serial() || start.start() == mark.start());
+    return mark.node() == start.node() && mark.replaces(start);
   }
 
   private static void reply(Witness.Request request, Witness.Reply reply, ModelContext step) {

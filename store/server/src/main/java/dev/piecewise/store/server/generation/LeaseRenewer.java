@@ -1,0 +1,115 @@
+package dev.piecewise.store.server.generation;
+
+import dev.piecewise.store.contracts.placement.Witness;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Renews a {@link NodeLease} once a second: by the witness, and failing that by the peers. */
+public final class LeaseRenewer implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** For the witness, and then again for the peers. A later answer still counts. */
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  /** A sleep does not end early when the machine has been suspended, so it is kept short. */
+  private static final Duration NAP = Duration.ofMillis(100);
+
+  /**
+   * The other nodes.
+   *
+   * @param ids those that could survive a recovery
+   * @param roundTrip completes once that peer has answered as one of this node's generation
+   */
+  public record Peers(
+      Supplier<List<Integer>> ids, IntFunction<CompletableFuture<Void>> roundTrip) {}
+
+  private final NodeLease lease;
+  private final WitnessPoller poller;
+  private final Peers peers;
+  private final LongSupplier uptimeMillis;
+  private final Thread thread = Thread.ofPlatform().daemon().name("lease").unstarted(this::run);
+  private volatile long triedAtMillis;
+
+  /** Tries the witness before it returns, but no peer. */
+  public LeaseRenewer(
+      NodeLease lease, WitnessPoller poller, Peers peers, LongSupplier uptimeMillis) {
+    this.lease = lease;
+    this.poller = poller;
+    this.peers = peers;
+    this.uptimeMillis = uptimeMillis;
+    long beganMillis = uptimeMillis.getAsLong();
+    triedAtMillis = beganMillis - (askWitness(beganMillis) ? 0 : NodeLease.VALIDITY.toMillis());
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** If not, as after a pause, the node will know within a second whether it has a lease. */
+  public boolean hasTriedLately() {
+    return uptimeMillis.getAsLong() - triedAtMillis < NodeLease.VALIDITY.toMillis();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        if (uptimeMillis.getAsLong() - triedAtMillis >= PERIOD.toMillis()) {
+          renew();
+        }
+        Thread.sleep(NAP);
+      }
+    } catch (InterruptedException _) {
+      // It has been closed.
+    }
+  }
+
+  private void renew() {
+    long beganMillis = uptimeMillis.getAsLong();
+    if (poller.location().equals(Witness.NONE) && !hasTriedLately()) {
+      // Only a survivor can tell this node of a recovery during its pause.
+      awaitAll(peers.ids().get().stream().map(peers.roundTrip()::apply));
+    }
+    if (!askWitness(beganMillis)) {
+      askPeers();
+    }
+    triedAtMillis = beganMillis;
+  }
+
+  private boolean askWitness(long beganMillis) {
+    return awaitAll(
+        Stream.of(poller.read(!lease.isHeld()).thenRun(() -> lease.onWitnessRead(beganMillis))));
+  }
+
+  private void askPeers() {
+    long beganMillis = uptimeMillis.getAsLong();
+    List<Integer> ids = peers.ids().get();
+    lease.onPeersAsked(ids, beganMillis);
+    awaitAll(
+        ids.stream()
+            .map(
+                id ->
+                    peers
+                        .roundTrip()
+                        .apply(id)
+                        .thenRun(() -> lease.onPeerAnswered(id, beganMillis))));
+  }
+
+  /** Whether all have succeeded in time. */
+  private static boolean awaitAll(Stream<CompletableFuture<Void>> answers) {
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

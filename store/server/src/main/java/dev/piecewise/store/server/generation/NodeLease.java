@@ -1,0 +1,127 @@
+package dev.piecewise.store.server.generation;
+
+import dev.piecewise.store.contracts.placement.DiskMark;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A node's right to answer. It lasts for {@link #VALIDITY} from a moment at which no recovery can
+ * have given the node up. There are two proofs of that: a recovery writes its generation to the
+ * witness, and its survivors then refuse the other nodes. So the node either reads the witness, or
+ * has a round trip with every peer that could be a survivor.
+ *
+ * <p>Each proof counts from before it was asked for, so a pause makes it older, never younger. Any
+ * thread may call this.
+ */
+public final class NodeLease {
+  /** A recovery waits for longer than this, and so does a start that may be a clone's. */
+  public static final Duration VALIDITY = Duration.ofSeconds(3);
+
+  private static final long VALIDITY_MILLIS = VALIDITY.toMillis();
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final LongSupplier uptimeMillis;
+
+  /** By peer, when the last question that it has answered was asked. */
+  private final Map<Integer, Long> answeredMillis = new TreeMap<>();
+
+  /** An operator has said that they are down. That holds until they or the witness answer. */
+  private final Set<Integer> excused = new TreeSet<>();
+
+  private List<Integer> peers = List.of();
+
+  /** When the peers were last asked. */
+  private long askedMillis = NEVER;
+
+  /** The serial of this process's start, once it has one. */
+  private long ownSerial = Long.MAX_VALUE;
+
+  private long latestSerial;
+  private volatile boolean isReplaced;
+  private volatile long renewedMillis = NEVER;
+
+  public NodeLease(LongSupplier uptimeMillis) {
+    this.uptimeMillis = uptimeMillis;
+  }
+
+  /** Takes no lock. */
+  public boolean isHeld() {
+    return isRecent(renewedMillis) && !isReplaced;
+  }
+
+  /** Whether another process has started with this node's id since this one did. */
+  public boolean isReplaced() {
+    return isReplaced;
+  }
+
+  /** The peers for lack of which it has run out. */
+  public synchronized List<Integer> awaited() {
+    return isRecent(renewedMillis) ? List.of() : silent();
+  }
+
+  /** Takes an operator's word that no peer which is silent now has survived a recovery. */
+  public synchronized void excuseTheSilent() {
+    excused.addAll(silent());
+    renewByPeers();
+  }
+
+  /** This process is about to put a mark on record. */
+  public synchronized void onOwnMark(DiskMark mark) {
+    ownSerial = mark.serial();
+    isReplaced = latestSerial > ownSerial;
+  }
+
+  /** The witness has a start of this node with that serial. */
+  public synchronized void onStartOnRecord(long serial) {
+    latestSerial = Math.max(latestSerial, serial);
+    isReplaced = latestSerial > ownSerial;
+  }
+
+  /** The node has acted on all that a read of the present witness has shown. */
+  public synchronized void onWitnessRead(long beganMillis) {
+    excused.clear();
+    peers = List.of();
+    askedMillis = NEVER;
+    renewedMillis = Math.max(renewedMillis, beganMillis);
+  }
+
+  /** These are all the peers that could survive a recovery. */
+  public synchronized void onPeersAsked(List<Integer> all, long beganMillis) {
+    peers = List.copyOf(all);
+    askedMillis = beganMillis;
+    renewByPeers();
+  }
+
+  public synchronized void onPeerAnswered(int peer, long beganMillis) {
+    answeredMillis.merge(peer, beganMillis, Math::max);
+    excused.remove(peer);
+    renewByPeers();
+  }
+
+  private synchronized void renewByPeers() {
+    long oldest = needed().mapToLong(this::answeredAt).reduce(askedMillis, Math::min);
+    renewedMillis = Math.max(renewedMillis, oldest);
+  }
+
+  private List<Integer> silent() {
+    return needed().filter(peer -> !isRecent(answeredAt(peer))).toList();
+  }
+
+  private Stream<Integer> needed() {
+    return peers.stream().filter(peer -> !excused.contains(peer));
+  }
+
+  private long answeredAt(int peer) {
+    return answeredMillis.getOrDefault(peer, NEVER);
+  }
+
+  private boolean isRecent(long millis) {
+    return uptimeMillis.getAsLong() - millis < VALIDITY_MILLIS;
+  }
+}
