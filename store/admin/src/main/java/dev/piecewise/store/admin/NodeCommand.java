@@ -219,6 +219,16 @@ public final class NodeCommand implements Callable<Integer> {
           "this file describes a cluster that has been founded: to found another, remove the field"
               + " \"founding\".");
     }
+    if (found
+        && backup.isEmpty()
+        && !self.joined()
+        && config.nodes().stream().anyMatch(Member::joined)) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "some described nodes have joined, so this cluster has been founded. A node that has lost"
+              + " its disk starts on an empty folder, without --found. To found another cluster,"
+              + " describe only its founders.");
+    }
     if (found) {
       if (backup.map(it -> it.manifest().needsLogins()).orElse(false)) {
         listening.requireLogins(config.connectivity(), self);
@@ -295,33 +305,21 @@ public final class NodeCommand implements Callable<Integer> {
       return Witness.NONE;
     }
     try {
-      var share = WitnessShare.onThisMachine(folder.get());
+      var share = new WitnessShare(folder.get(), Path.of("/"));
       share.requireMounted(data);
-      WitnessFolder.prepare(folder.get());
       // Several founders show by the first one's claim that their machines share the folder.
       if (config.founders().size() == 1) {
-        writeReceipt(share);
+        String host = config.node(config.founders().getFirst()).peer().host();
+        share.requireMarked(
+            data, host.startsWith("127.") || List.of("localhost", "::1", "[::1]").contains(host));
       }
+      WitnessFolder.prepare(folder.get());
       return folder.get().toString();
     } catch (WitnessTaken taken) {
       throw new Exit(Exit.BAD_INPUT, taken.getMessage() + ". " + WitnessTaken.ADVICE);
     } catch (IOException failure) {
       throw new Exit(
           Exit.BAD_INPUT, "cannot use the witness: " + DurableFiles.explain(failure) + ".");
-    }
-  }
-
-  /** A service's user may have no home, and must still be able to found a cluster. */
-  private void writeReceipt(WitnessShare share) {
-    try {
-      share.writeReceipt();
-    } catch (IOException failure) {
-      spec.commandLine()
-          .getErr()
-          .printf(
-              "This machine cannot note where the witness is mounted: %s. Declare its share in"
-                  + " /etc/fstab.%n",
-              DurableFiles.explain(failure));
     }
   }
 

@@ -1,85 +1,64 @@
 package dev.piecewise.store.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.piecewise.runtime.disk.DurableFiles;
-import dev.piecewise.store.server.node.StateFolder;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Properties;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
  * Tells an unused witness from one whose file share is not mounted, which looks as empty but may
- * name a cluster. The evidence is what the machine declares, and a receipt of where an earlier
- * founding on this machine found the same path.
+ * name a cluster.
  *
  * @param witness an absolute path, which need not exist
  * @param systemRoot where the {@link MountTable} is read
- * @param receipts a folder outside the data folder, so that it outlasts a lost disk
  */
-record WitnessShare(Path witness, Path systemRoot, Path receipts) {
-  private static final String MOUNT_POINT = "mount-point";
+record WitnessShare(Path witness, Path systemRoot) {
+  /** An operator puts a file of this name on the share. No verb ever does. */
+  static final String MARKER = "piecewise-share";
 
-  static WitnessShare onThisMachine(Path witness) {
-    return new WitnessShare(witness, Path.of("/"), StateFolder.path().resolve("witnesses"));
-  }
-
-  /** Ends the verb if anything shows that the share is missing. */
+  /** Ends the verb if the machine declares the share, and it is missing. */
   void requireMounted(Path data) throws IOException {
     // Looking inside makes an automounter act, so it comes before the table is read.
     var _ = Files.exists(witness.resolve("."));
     Path real = realPathOf(witness);
     MountTable mounts = MountTable.read(systemRoot);
-    for (String point : mounts.declared()) {
+    for (String declared : mounts.declared()) {
+      // Only points on the witness's way are looked at, since another share may hang.
+      String point =
+          MountTable.covers(declared, witness)
+              ? realPathOf(Path.of(declared)).toString()
+              : declared;
       // What would hold the data folder too is no share, as in a container with its host's fstab.
       if (mounts.lacks(point, real) && !MountTable.covers(point, realPathOf(data))) {
-        throw refusal(point + " is declared as a mount point and is not mounted", "");
+        throw refusal(declared + " is declared as a mount point and is not mounted", "");
       }
     }
-    Properties earlier = readReceipt();
-    String otherwise = " If that witness is gone for good, delete " + receipt() + ".";
-    String point = earlier.getProperty(MOUNT_POINT, "/");
-    if (mounts.lacks(point, real)) {
-      throw refusal(point + " was mounted at an earlier founding and is not now", otherwise);
-    }
-    // A folder above the witness has been swapped, as when a container is given a new volume.
-    Path nearest = nearestExisting(witness);
-    String inode = earlier.getProperty(nearest.toString());
-    if (inode != null && !inode.equals(inodeOf(nearest)) && isEmpty(nearest)) {
-      throw refusal(nearest + " is empty and is not the folder of an earlier founding", otherwise);
+  }
+
+  /**
+   * For a sole founder, which no other can show that the folder is shared.
+   *
+   * @param isOnOneMachine whether it has a loopback address. It then needs no share, and is refused
+   *     only what looks like a bare mount point
+   */
+  void requireMarked(Path data, boolean isOnOneMachine) throws IOException {
+    Path nearest = nearestExisting(witness).toRealPath();
+    boolean isMarked =
+        Files.exists(nearest.resolve(MARKER)) || Files.exists(witness.resolveSibling(MARKER));
+    if (!isMarked && (!isOnOneMachine || mayBeBareMountPoint(nearest, data))) {
+      throw refusal(
+          "%s has no file named %s".formatted(nearest, MARKER),
+          " If it is mounted, make that file on it, by hand and only once.");
     }
   }
 
-  /** Notes where the witness is, which must exist. */
-  void writeReceipt() throws IOException {
-    var receipt = new Properties();
-    receipt.setProperty(MOUNT_POINT, MountTable.read(systemRoot).pointOf(witness.toRealPath()));
-    for (Path above = witness.getParent(); above != null; above = above.getParent()) {
-      receipt.setProperty(above.toString(), inodeOf(above));
+  private boolean mayBeBareMountPoint(Path folder, Path data) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().isEmpty()
+          && !Files.exists(witness)
+          && !realPathOf(data).startsWith(folder)
+          && !MountTable.read(systemRoot).mounted().contains(folder.toString());
     }
-    var bytes = new ByteArrayOutputStream();
-    receipt.store(bytes, witness.toString());
-    DurableFiles.create(receipts);
-    DurableFiles.replace(receipt(), bytes.toByteArray());
-  }
-
-  private Properties readReceipt() {
-    var receipt = new Properties();
-    try (InputStream in = Files.newInputStream(receipt())) {
-      receipt.load(in);
-      return receipt;
-    } catch (IOException | IllegalArgumentException _) {
-      return new Properties();
-    }
-  }
-
-  private Path receipt() {
-    return receipts.resolve(UUID.nameUUIDFromBytes(witness.toString().getBytes(UTF_8)).toString());
   }
 
   private Exit refusal(String evidence, String otherwise) {
@@ -97,15 +76,5 @@ record WitnessShare(Path witness, Path systemRoot, Path receipts) {
 
   private static Path nearestExisting(Path path) {
     return Files.exists(path) ? path : nearestExisting(path.getParent());
-  }
-
-  private static String inodeOf(Path path) throws IOException {
-    return Files.getAttribute(path, "unix:ino").toString();
-  }
-
-  private static boolean isEmpty(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.findAny().isEmpty();
-    }
   }
 }

@@ -118,7 +118,8 @@ class BootstrapTest {
       Files.move(trial, nodes.data(0));
       nodes.replaceMachines();
       nodes.start(0);
-      nodes.awaitLog(0, "serves clients");
+      nodes.awaitLog(0, "which this machine does not remember");
+      vouchForTheFounding(nodes, 0);
       try (var client = new Client(members.getFirst().client().resolve(), TestCluster.PATIENCE)) {
         for (var end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
           assertThat(client.call("GET", "key")).matches(Reply::asksAgain);
@@ -155,8 +156,13 @@ class BootstrapTest {
       nodes.start(0);
       nodes.awaitRefusal(0, "than the one that this node last belonged to");
 
-      // On another machine, one peer of the second founding holds it back, and two refuse it.
+      // On another machine it waits. One peer of the second founding holds it back, and two refuse
+      // it.
       nodes.replaceMachines();
+      nodes.start(0);
+      nodes.awaitLog(0, "which this machine does not remember");
+      nodes.kill(0);
+      assertThat(nodes.log(0)).doesNotContain("serves clients");
       nodes.start(1);
       nodes.awaitLog(1, "serves clients");
       nodes.start(0);
@@ -165,13 +171,46 @@ class BootstrapTest {
       nodes.awaitRefusal(0, FOREIGN);
       assertThat(nodes.log(0)).doesNotContain("serves clients");
 
-      // The right folder still needs no peer.
+      // With no peer, a new machine cannot tell the right folder either, until it is told.
       nodes.killAll();
       Folders.erase(nodes.data(0));
       Files.move(second, nodes.data(0));
       nodes.start(0);
-      nodes.awaitLog(0, "serves clients");
+      nodes.awaitLog(0, "which this machine does not remember");
+      vouchForTheFounding(nodes, 0);
       assertThat(nodes.call(0, "GET", "key")).isEqualTo(new Reply.Bulk("second"));
+    }
+  }
+
+  /** Runs the command that the node's log gives. */
+  private static void vouchForTheFounding(SeparateNodes nodes, int node) throws Exception {
+    String command = nodes.log(node).replaceFirst("(?s).*`(echo [^`]*)`.*", "$1");
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    nodes.kill(node);
+    nodes.start(node);
+    nodes.awaitLog(node, "serves clients");
+  }
+
+  /** B235. */
+  @Test
+  void aSoleFounderIsNotFoundedAgainBesideItsPeers() throws Exception {
+    int port = Ports.freeFor(ALL.size());
+    var members = ALL.stream().map(id -> Ports.member(id, port, id > 0)).toList();
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      foundAndStart(nodes);
+      nodes.kill(0);
+      Folders.erase(nodes.data(0));
+      nodes.foundWith("none", 0).succeeds();
+      nodes.start(0);
+      nodes.awaitRefusal(0, "belong to a cluster that was founded without it");
+      assertThat(nodes.log(0)).doesNotContain("serves clients");
+
+      // Nodes that have joined show that there is a cluster, even while they are down.
+      nodes.killAll();
+      Folders.erase(nodes.data(0));
+      var joined = Ports.member(1, port, false).asJoined();
+      nodes.describe(new ClusterConfig("books", 1, List.of(members.getFirst(), joined), null));
+      nodes.foundWith("none", 0).isRefused("have joined");
     }
   }
 

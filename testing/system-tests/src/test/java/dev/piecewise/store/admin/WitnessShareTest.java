@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piecewise.cli.Verb;
 import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.ClusterConfig;
@@ -33,11 +34,13 @@ class WitnessShareTest {
     var config =
         new ClusterConfig("books", 1, List.of(Ports.member(0, Ports.freeFor(1), false)), null);
     try (var nodes = new SeparateNodes(dir, config)) {
+      Files.createFile(point.resolve(WitnessShare.MARKER));
       nodes.foundWith(share.witness(), 0).succeeds();
       nodes.restartAll();
       assertThat(nodes.call(0, "SET", "k", "saved")).isEqualTo(new Reply.Status("OK"));
       nodes.killAll();
       DurableFiles.erase(nodes.data(0));
+      nodes.replaceMachines();
 
       Files.move(point, dir.resolve("away"));
       Files.createDirectory(point);
@@ -73,19 +76,36 @@ class WitnessShareTest {
   }
 
   @Test
-  void aShareThatWasMountedAtTheFirstFoundingMustBeMounted() throws IOException {
+  void aShareThatIsDeclaredThroughALinkMustBeMounted() throws IOException {
+    Path link = Files.createSymbolicLink(dir.resolve("link"), point);
+    write("etc/fstab", "filer:/x " + link + " nfs rw 0 0\n");
+    assertRefused(shareOf(link.resolve("books")), "is declared as a mount point");
     mountAs("nfs4");
-    Files.createDirectories(share.witness());
-    share.writeReceipt();
-    DurableFiles.erase(point.resolve("ledgers"));
-    assertAccepted(share);
+    assertAccepted(shareOf(link.resolve("books")));
+  }
 
-    mountAs("autofs");
-    assertRefused(share, "was mounted at an earlier founding");
+  @Test
+  void aSoleFounderThatOtherMachinesCanReachNeedsTheMarkerWhateverTheFoldersLookLike()
+      throws IOException {
+    Object[] found = {
+      "node",
+      "--cluster=books",
+      "--shards=1",
+      "--member=192.0.2.1:7400,192.0.2.1:7900",
+      "--id=0",
+      "--data",
+      dir.resolve("data"),
+      "--found",
+      "--witness",
+      share.witness()
+    };
     Files.delete(point);
-    assertRefused(share, "was mounted at an earlier founding");
-    DurableFiles.erase(share.receipts());
-    assertAccepted(share);
+    Verb.run(found).isRefused("Mount the share");
+    Files.createDirectories(share.witness());
+    Verb.run(found).isRefused("has no file named piecewise-share");
+
+    Files.createFile(share.witness().resolveSibling(WitnessShare.MARKER));
+    Verb.run(found).succeeds();
   }
 
   @Test
@@ -98,7 +118,7 @@ class WitnessShareTest {
   }
 
   private WitnessShare shareOf(Path witness) {
-    return new WitnessShare(witness, dir, dir.resolve("receipts"));
+    return new WitnessShare(witness, dir);
   }
 
   private void mountAs(String type) throws IOException {

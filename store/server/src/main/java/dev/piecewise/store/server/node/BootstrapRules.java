@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * What a node concludes from its own folder and from what the other nodes say of theirs.
  *
  * <ul>
- *   <li>The first founder draws the cluster's id once every founder has shown a prepared folder.
- *       Nobody else ever draws one, so the founders cannot disagree.
+ *   <li>The first founder draws the cluster's id once every founder has shown a prepared folder,
+ *       and no node that answers belongs to a cluster. Nobody else ever draws one, so the founders
+ *       cannot disagree.
  *   <li>A prepared folder binds itself only to a founding that lists its nonce. So a folder left
  *       from an earlier founding can never take a new cluster over.
  *   <li>An unbound folder binds itself to the founding that most nodes belong to, once the nodes
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  *   <li>A node stops if half of the nodes or more belong to something else. This only makes the
  *       mistake plain: it is the handshake that keeps two foundings apart.
  *   <li>A node does not begin to serve while half of those that answer, itself included, belong to
- *       something else. Silent nodes never hold it up.
+ *       something else. Silent nodes hold it up only if its machine does not remember the founding.
  * </ul>
  *
  * @param nodes the id of every node that has not been removed
@@ -161,6 +162,14 @@ record BootstrapRules(int self, List<Integer> nodes, List<Integer> founders) {
           ("the founders %s were prepared from different backups, %s. Erase their folders, and run"
                   + " --found with the same --restore on each")
               .formatted(founders, keys.stream().map(it -> it.isEmpty() ? "none" : it).toList()));
+    }
+    List<Integer> members = those(answers, Bound.class::isInstance);
+    if (!members.isEmpty()) {
+      return new Undecided(
+          ("nodes %s belong to a cluster that was founded without it. To make this node a member of"
+                  + " that cluster, start it on an empty folder. To give that cluster up, erase"
+                  + " their folders")
+              .formatted(members));
     }
     if (self != founders.getFirst()) {
       return new Undecided("node " + founders.getFirst() + " has yet to draw the cluster's id");

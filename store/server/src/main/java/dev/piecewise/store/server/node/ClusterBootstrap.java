@@ -151,19 +151,38 @@ public final class ClusterBootstrap {
   /** False if the wait was cancelled. */
   private boolean awaitUncontested(Bound own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
-    latestFounding.require(own.founding(), folder);
-    if (confirm(own) instanceof Contested(String reason)) {
-      log.warn("This node does not serve yet: {}.", reason);
+    boolean isVouchedFor =
+        latestFounding.require(own.founding(), folder) || config.founding() != null;
+    Optional<String> doubt = doubtOf(own, isVouchedFor);
+    if (doubt.isPresent()) {
       try (var _ = respondAs(own)) {
-        do {
+        for (String logged = ""; doubt.isPresent(); doubt = doubtOf(own, isVouchedFor)) {
+          if (!doubt.get().equals(logged)) {
+            logged = doubt.get();
+            log.warn("This node does not serve yet: {}.", logged);
+          }
           backOff();
           if (cancelled.getAsBoolean()) {
             return false;
           }
-        } while (confirm(own) instanceof Contested);
+        }
       }
     }
     return true;
+  }
+
+  /** Unless the machine or the description vouches for the founding, most nodes must. */
+  private Optional<String> doubtOf(Bound own, boolean isVouchedFor) throws InterruptedException {
+    return switch (confirm(own)) {
+      case Contested(String reason) -> Optional.of(reason);
+      case Undecided(String reason) when !isVouchedFor ->
+          Optional.of(
+              ("%s, which this machine does not remember. Start more than half of the nodes. Or, if"
+                   + " the cluster has not been founded again since, run `echo %s > %s` and restart"
+                   + " this node")
+                  .formatted(reason, own.founding().id(), latestFounding.files().getFirst()));
+      default -> Optional.empty();
+    };
   }
 
   /**
@@ -205,6 +224,13 @@ public final class ClusterBootstrap {
           ClusterConfig founded = foundedAs(bound);
           latestFounding.store(bound.founding());
           bind(own, bound);
+          // Nodes that are silent now may belong to an earlier founding.
+          unconfirmed =
+              Optional.of(bound)
+                  .filter(
+                      _ ->
+                          own instanceof Prepared
+                              && 2 * config.founders().size() <= config.ids().size());
           log.info("This node now belongs to {}.", founded.identity());
           return Optional.of(founded);
         }
@@ -297,7 +323,7 @@ public final class ClusterBootstrap {
     PeerSockets home = config.connectivity().peerSocketsOf(config.node(id));
     var finished = new Semaphore(0);
     Decision decision = rules.decide(Map.copyOf(answers));
-    for (int asked = 0, done = 0; done < nodes.size() && !(decision instanceof Accept); ) {
+    for (int asked = 0, done = 0; done < nodes.size() && !isFinal(decision); ) {
       while (asked < Math.min(nodes.size(), done + MOST_QUESTIONS)) {
         int node = nodes.get(asked++);
         Thread.startVirtualThread(
@@ -318,6 +344,11 @@ public final class ClusterBootstrap {
       decision = rules.decide(Map.copyOf(answers));
     }
     return decision;
+  }
+
+  /** Any node may yet speak against a new founding. */
+  private static boolean isFinal(Decision decision) {
+    return decision instanceof Accept accept && !accept.isNew();
   }
 
   private Decision unlessRefused(Decision decision) {

@@ -38,12 +38,15 @@ record LatestFounding(List<Path> files) {
         state.isAbsolute() ? List.of(beside, state.resolve(name)) : List.of(beside));
   }
 
-  /** Refuses a data folder whose founding this machine has left for another. */
-  void require(ClusterIdentity founding, Path data) {
+  /**
+   * Refuses a data folder whose founding this machine has left for another. Returns whether the
+   * machine remembers any.
+   */
+  boolean require(ClusterIdentity founding, Path data) {
     for (Path file : files) {
       Optional<String> latest = idIn(file);
       if (latest.equals(Optional.of(founding.id()))) {
-        return;
+        return true;
       } else if (latest.isPresent()) {
         throw new StartRefused(
             ("%s is from another founding of this cluster (%s) than the one that this node last"
@@ -52,6 +55,7 @@ record LatestFounding(List<Path> files) {
                 .formatted(data, founding.id(), latest.get(), file));
       }
     }
+    return false;
   }
 
   void store(ClusterIdentity founding) {
@@ -67,8 +71,8 @@ record LatestFounding(List<Path> files) {
       }
     }
     log.warn(
-        "This node can write none of {}, so only its peers could tell a folder of an earlier"
-            + " founding from its own. Set XDG_STATE_HOME to a folder outside its data.",
+        "This node can write none of {}, so each of its starts will wait for more than half of the"
+            + " nodes. Set XDG_STATE_HOME to a folder outside its data.",
         files);
   }
 
