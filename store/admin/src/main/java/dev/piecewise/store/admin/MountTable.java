@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param mounted those that have a file system now. An automounter's placeholder is none
  */
 record MountTable(List<String> declared, List<String> mounted) {
+  private static final int MOST_LINKS = 40;
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   /** Reads {@code etc} and {@code proc} below {@code root}. */
@@ -28,6 +30,47 @@ record MountTable(List<String> declared, List<String> mounted) {
             pointsIn(root.resolve("etc/fstab"), "tmpfs"),
             pointsOfUnits(root.resolve("etc/systemd/system")).stream());
     return new MountTable(mounted.isEmpty() ? List.of() : declared.toList(), mounted);
+  }
+
+  /** The real paths of the declared points at or above a path. Either may be spelled with links. */
+  List<String> declaredAbove(Path path) {
+    Path real = realPathOf(path);
+    // No point off the path's way is looked at, since another share may hang.
+    return declared.stream()
+        .filter(point -> point.startsWith("/"))
+        .filter(
+            point -> covers(point, path.toAbsolutePath().normalize()) || hasLastNameOf(point, real))
+        .map(point -> realPathOf(Path.of(point)).toString())
+        .filter(point -> covers(point, real))
+        .toList();
+  }
+
+  private static boolean hasLastNameOf(String point, Path path) {
+    return (path + "/").contains(point.substring(point.lastIndexOf('/')) + "/");
+  }
+
+  /**
+   * Follows every link, even one whose target is missing, as it is on a volume that is not mounted.
+   */
+  static Path realPathOf(Path path) {
+    Path rest = path.toAbsolutePath().normalize();
+    try {
+      for (int links = 0; links < MOST_LINKS; links++) {
+        Path nearest = rest;
+        while (!Files.exists(nearest, LinkOption.NOFOLLOW_LINKS)) {
+          nearest = nearest.getParent();
+        }
+        Path below = nearest.relativize(rest);
+        if (Files.exists(nearest)) {
+          return nearest.toRealPath().resolve(below);
+        }
+        Path target = nearest.getParent().toRealPath().resolve(Files.readSymbolicLink(nearest));
+        rest = target.resolve(below).normalize();
+      }
+    } catch (IOException _) {
+      // Whoever uses the path meets the same trouble, and reports it.
+    }
+    return rest;
   }
 
   /** The mount point of the file system that holds a real path. */

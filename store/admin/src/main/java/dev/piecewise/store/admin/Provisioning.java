@@ -39,13 +39,13 @@ final class Provisioning {
 
   /** On a bare mount point, a node would take its disk for lost, and fill the root file system. */
   static void awaitVolume(Path data, Path systemRoot) throws InterruptedException {
-    Path path = data.toAbsolutePath().normalize();
-    for (String point : MountTable.read(systemRoot).declared()) {
+    Path path = MountTable.realPathOf(data);
+    for (String point : MountTable.read(systemRoot).declaredAbove(data)) {
       // One that has files is in use as it is, as in a container with its host's fstab. Looking
       // inside makes an automounter act.
       BooleanSupplier isReady =
           () -> hasFiles(Path.of(point)) || !MountTable.read(systemRoot).lacks(point, path);
-      if (MountTable.covers(point, path) && !await(point + " is mounted", isReady)) {
+      if (!await(point + " is mounted", isReady)) {
         throw new Exit(
             Exit.BAD_INPUT, point + " is declared as a mount point, and is not mounted.");
       }

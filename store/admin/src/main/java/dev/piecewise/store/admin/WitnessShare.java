@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import static dev.piecewise.store.admin.MountTable.realPathOf;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,15 +24,10 @@ record WitnessShare(Path witness, Path systemRoot) {
     var _ = Files.exists(witness.resolve("."));
     Path real = realPathOf(witness);
     MountTable mounts = MountTable.read(systemRoot);
-    for (String declared : mounts.declared()) {
-      // Only points on the witness's way are looked at, since another share may hang.
-      String point =
-          MountTable.covers(declared, witness)
-              ? realPathOf(Path.of(declared)).toString()
-              : declared;
+    for (String point : mounts.declaredAbove(witness)) {
       // What would hold the data folder too is no share, as in a container with its host's fstab.
       if (mounts.lacks(point, real) && !MountTable.covers(point, realPathOf(data))) {
-        throw refusal(declared + " is declared as a mount point and is not mounted", "");
+        throw refusal(point + " is declared as a mount point and is not mounted", "");
       }
     }
   }
@@ -66,12 +63,6 @@ record WitnessShare(Path witness, Path systemRoot) {
         Exit.BAD_INPUT,
         "cannot tell whether %s is a cluster's witness already, since %s. Mount the share.%s"
             .formatted(witness, evidence, otherwise));
-  }
-
-  private static Path realPathOf(Path path) throws IOException {
-    Path absolute = path.toAbsolutePath().normalize();
-    Path existing = nearestExisting(absolute);
-    return existing.toRealPath().resolve(existing.relativize(absolute));
   }
 
   private static Path nearestExisting(Path path) {

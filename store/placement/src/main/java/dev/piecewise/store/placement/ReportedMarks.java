@@ -16,6 +16,9 @@ final class ReportedMarks {
   /** By node, the ticks since its latest mark was heard. Absent for none. */
   private final TreeMap<Integer, Integer> silence = new TreeMap<>();
 
+  /** By node, the serial in its last heartbeat. */
+  private final TreeMap<Integer, Long> speakers = new TreeMap<>();
+
   /** Whether some node waits for its start to be logged, and no write has it yet. */
   private boolean hasNewStart;
 
@@ -24,8 +27,14 @@ final class ReportedMarks {
     topologyStore.loggedMarks().marks().forEach(mark -> latest.put(mark.node(), mark));
   }
 
-  /** A report may be late, or come from a process that has been replaced. */
+  /** From a heartbeat. */
   void hear(DiskMark mark) {
+    speakers.put(mark.node(), mark.serial());
+    hearOf(mark);
+  }
+
+  /** A report may be late, or come from a process that has been replaced. */
+  void hearOf(DiskMark mark) {
     DiskMark known = latest.get(mark.node());
     if (isNewStart(mark)) {
       hasNewStart = true;
@@ -52,11 +61,17 @@ final class ReportedMarks {
   /**
    * Whether the mark's process was replaced by one that has fallen silent. It must then compare its
    * disk anew and take the record back, or it would seem old at its next start, however long it has
-   * been caught up.
+   * been caught up. Its fellows fence one such process, but two may be a majority.
    */
   boolean hasOutlivedItsReplacement(DiskMark mark) {
     return latest.get(mark.node()).start() != mark.start()
-        && silence.getOrDefault(mark.node(), 0) == TICKS_OF_SILENCE;
+        && silence.getOrDefault(mark.node(), 0) == TICKS_OF_SILENCE
+        && latest.values().stream()
+            .noneMatch(it -> it.node() != mark.node() && hasReplacedASpeaker(it));
+  }
+
+  private boolean hasReplacedASpeaker(DiskMark mark) {
+    return speakers.getOrDefault(mark.node(), Long.MAX_VALUE) < mark.serial();
   }
 
   /**

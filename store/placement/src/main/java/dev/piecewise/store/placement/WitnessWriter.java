@@ -102,7 +102,7 @@ final class WitnessWriter {
         hasHadAnAnswer = true;
         problem = Optional.empty();
         copied = record;
-        written.starts().forEach(reportedMarks::hear);
+        written.starts().forEach(reportedMarks::hearOf);
         topologyStore.usePositionAfter(record.position());
         topologyStore.onWitnessed(record.topology());
         forward(record, context);

@@ -137,6 +137,17 @@ class WitnessWriterTest {
     assertThat(directory.shownToOthers).containsOnly(replacement);
   }
 
+  /** B237. */
+  @Test
+  void twoReplacedProcessesNeverTakeTheRecordBack() {
+    directory.startsInWitness.addAll(List.of(new DiskMark(1, 2, 77, 0), new DiskMark(2, 2, 78, 0)));
+    directory.pass(2);
+    directory.startsInWitness.clear();
+    directory.pass(10);
+
+    assertThat(directory.shownToOthers).isEmpty();
+  }
+
   @Test
   void theMarksOfAnyNumberOfNodesTakeOneRecordAndTwoWritesASecond() {
     var large = new DrivenDirectory(768, List.of(HOSTS), Optional.empty());

@@ -54,6 +54,28 @@ class StaleRecordTest {
     }
   }
 
+  /** B208. The former witness returns only together with the old disks. */
+  @Test
+  void aFormerWitnessThatWasNeverToldConfirmsNoDisk() throws Exception {
+    try (var cluster = TestCluster.start(dir, 1, 1)) {
+      var backups = new Backups(attic, cluster::data);
+      set(cluster, 0, "k", "old");
+      Scenes.unmount(cluster.witness());
+      Thread.sleep(SEVERAL_MARKS);
+      cluster.pause(0);
+      backups.take(List.of(0));
+      cluster.resume(0);
+      cluster.run("witness", dir.resolve("next")).succeeds();
+      set(cluster, 0, "k", "new");
+      cluster.killAll();
+      backups.putBack(List.of(0));
+      Scenes.mount(cluster.witness());
+
+      cluster.start(0);
+      assertNeverAnswers(cluster.connect(0), "k");
+    }
+  }
+
   @Test
   void aPowerCutAfterAnOutageOfTheDirectoryHealsUnattended() throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
