@@ -22,3 +22,15 @@ A receipt beside the secret was considered, but that folder is often read-only. 
 
 **What remains.** A founder with no receipt (a new machine or user, or no writable home), whose share is neither mounted nor declared, or is declared only in an automounter's map while that is stopped.
 Its flags, its folders and the silence of the network are then those of a first founding on one machine, which must succeed. It is the same as naming another witness.
+
+## The rest
+
+An independent test showed that remainder, and also a declared share that was missed because `fstab` spelled it with a link.
+
+The second founding can be refused only if the first needs something too. So a sole founder that other machines can reach needs a file `piecewise-share` in the witness's folder or the one above. An operator makes it, and no verb does. That is the cost: one step of set-up.
+The receipts are gone, and declared points are compared by their real paths.
+
+A founder on a loopback address can have no peer on another machine, and trials there should need no step. It needs the marker only to make a folder inside an empty one that is no mounted file system and does not hold its data.
+That is a guess, and it misses a witness that is the bare mount point itself, or whose mount point does not exist. A script that makes the marker at each installation defeats the rule too.
+
+`WitnessShareTest` has the three cases.

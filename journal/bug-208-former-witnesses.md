@@ -1,6 +1,6 @@
 # A former witness confirmed old disks
 
-**State: fixed, but for a former witness that returns only together with the old disks, where no fix is possible.**
+**State: fixed, but for the snapshots of [B243](bug-243-the-last-record.md).**
 
 **How it showed.** [An independent review](attack-on-the-witness.md#what-is-still-open) unmounted the witness, took snapshots, and named another witness. The share came back while the cluster ran.
 When the disks then went back, they read the former witness, whose last record was older than they were, and served an old value.
@@ -25,3 +25,13 @@ A copy at its original's addresses that reaches the original's witness while the
 
 **A test that failed on a slow machine.** `disksFromBeforeAChangeOfWitnessDoNotServeByTheFormerOne` failed once, and no log was kept. Reading found two races, both in the test. It listed the former witness after mounting it, and
 waited for a change that might have come already. And it killed the nodes as soon as that witness was told, when the new one might hold no mark later than the snapshots. It now waits for both conditions.
+
+## The rest
+
+An independent test showed what was left, whose script had been deleted while it still failed. It is back as `StaleRecordTest.aFormerWitnessThatWasNeverToldConfirmsNoDisk`.
+A power cut during the share's outage need not serve unattended, and [a stale record now vouches for nothing](bug-236-stale-record.md).
+
+To demand `--forget-former` for a change away from a witness that is out of reach was considered. It prevents nothing: the snapshots that still pass do so whether or not the witness was changed. And it would refuse the documented cure for a lost share.
+
+**A race.** A write to the former witness may hang, and land after the record that names the successor. That record took the next free position, which could be below the hung write's, and so was replaced.
+It now goes above the directory's own position. `WitnessStoreTest.aWriteThatLandsLateDoesNotMakeAFormerWitnessForgetItsSuccessor` shows it on real files.

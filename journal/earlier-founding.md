@@ -33,3 +33,11 @@ Then no byte that the start can read, and no message that it gets, was touched b
 That is the first of [the three limits](../docs/promises.md#three-limits): a witness that goes back with the disks.
 
 `BootstrapTest.aFolderOfAnEarlierFoundingDoesNotServeByItsOwnWitness` has both scenes, and the honest restart.
+
+## The rest
+
+An independent test showed that remainder. "Must serve" was a choice, and it is now reversed: on a machine that remembers no founding, a node waits until more than half of the described nodes confirm its own, unless the description names it. Its log has the command by which an operator vouches for it.
+The cost is that wait, on a new machine, and at every start of a container with no lasting folder but its data. The same test has the scene.
+
+Still left: the whole old machine comes back, or most nodes' old folders do. That is byte for byte a restart of the first cluster, which no second founding has touched. To stop it, every restart would need an operator.
+A node that joined also still goes by its witness, since its description may list only nodes that are gone.

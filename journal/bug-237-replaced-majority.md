@@ -1,0 +1,22 @@
+# B237: a majority that clones had replaced served on
+
+**Found by** an independent test. Two frozen nodes were replaced by clones at the same addresses. The originals woke, reached each other and the witness, read an old value and confirmed a write.
+
+**Cause.** A running node read only the generation in the witness. And the originals' directory overwrote the record that had the clones' starts.
+
+**Fix.**
+
+- A later start of its id in the witness ends a node's [lease](bug-238-given-up-majority.md). A node's present start now stays there as a file, so a listing shows it.
+- `WitnessWriter` replaces no record that has later starts of the directory's nodes.
+- A start that may be a clone's outwaits the lease, and then reads the witness again. Waiting alone is not enough: the original may have confirmed writes meanwhile, which only its marks show.
+- `RunMarker` spares that wait after an orderly stop, and after a crash within the same boot and folder.
+
+**What failed.** The first fix passed the bug's script, and failed `LeaseTest`. Once the clones fall silent, the originals' own directory gave both the record back, by the rule for one replaced process. I had assumed that this makes their logs lost, but a replica that is trusted ignores that notice.
+So the directory now gives nothing back while it hears two replaced processes. To restart a replaced process at once was rejected: it would take the record, and the two would restart each other for ever.
+
+**Cost.** After a reboot without an orderly stop, an election from disks comes about 5 s later. It needs the witness even if the directory serves, or else `resume`.
+
+**What is left.** By reading, and not shown: originals that never reach the witness, yet reach every other node at the addresses that their clones have; and two originals that meet a serving directory one after the other, once their clones are dead.
+A copy of a machine's memory has the same start as its original, and nothing tells the two apart.
+
+**Tests.** `LeaseTest.aMajorityThatHasBeenReplacedAnswersNothingEvenThroughAnotherNode`, the cases marked B237 in `RestartCheckTest`, `WitnessWriterTest` and `WitnessPollerTest`, and the check `placement.old-disks.stale-record`.

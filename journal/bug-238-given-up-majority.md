@@ -1,0 +1,28 @@
+# B238: a given-up majority served on, cut off from the witness
+
+**Found by** an independent test. Two nodes lost the third and the share. After `recover --lost 1,2` they read an old value and confirmed a write that was then gone. The documents said that no fix was possible.
+
+**Cause.** A failed read of the witness counted as a read, so that commits should never depend on the share.
+
+**Fix.** `NodeLease`. A recovery leaves two traces: its generation is in the witness, and its survivors refuse the others. So a node may answer for 3 s after it has read the witness, or had a round trip with every node that could be a survivor. `recover` always waits for longer.
+
+| Option for an outage of the share | Verdict |
+|---|---|
+| No lease | The share alone would stop every commit |
+| A round trip with a majority | The given-up nodes may be one |
+| With the nodes that the directory takes for alive | That set would have to be witnessed, and `recover` would need a survivor from it |
+| Ask by `ClusterIdQuery` | It shows no generation, and costs a TLS handshake for each pair and second |
+| Any frame that was heard lately | After a pause, old frames wait in the socket |
+| **A ping on an admitted connection, matched by counting** | Chosen. It needs no new message, and 305d4910 answers it |
+
+**Cost.** If the share and a node that may hold replicas are out together, no node answers until one returns, or `resume` or `witness FOLDER` is run. That includes a restart during the share's outage. While the share is out, each node pings every other once a second.
+
+**What cannot be fixed.** In each pair, the given-up nodes get the same bytes.
+
+- They reach the share, and `recover --witness` names another that they never hear of. Or one node has died. To stop in the first, they must stop in the second.
+- The cluster has no witness. It is the same pair. After a pause such a node does ask its peers once.
+- All nodes lose the share, and `recover` runs on copies. Or only the share is out.
+
+A hypervisor that hides a freeze from the guest's uptime also stretches the lease, by at most 3 s of running time.
+
+**Tests.** `LeaseTest`, and `WitnessPollerTest`, which has a clock of its own. The checker has no real time, so no check covers the lease itself.
