@@ -86,9 +86,9 @@ public enum ReplicaCondition {
     return replica.applied() < leader.appliedEarlier() ? BEHIND : WELL;
   }
 
-  /** One that is slow to apply its log may still acknowledge it. */
+  /** One that is slow to apply its log, or has no lease, may still acknowledge it. */
   boolean countsTowardsQuorum() {
-    return this == WELL || this == BEHIND;
+    return this == WELL || this == BEHIND || this == NO_LEASE;
   }
 
   @JsonValue

@@ -164,7 +164,7 @@ class BootstrapTest {
       nodes.kill(0);
       assertThat(nodes.log(0)).doesNotContain("serves clients");
       nodes.start(1);
-      nodes.awaitLog(1, "serves clients");
+      nodes.awaitLog(1, "which this machine does not remember");
       nodes.start(0);
       nodes.awaitLog(0, "nodes [1] have folders of another founding");
       nodes.start(2);

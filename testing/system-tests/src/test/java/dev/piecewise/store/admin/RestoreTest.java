@@ -52,7 +52,7 @@ class RestoreTest {
         Snapshot.putBack(backups.resolve("monday-" + node), cluster.data(node));
       }
       if (witnessToo) {
-        putBackWitness("monday");
+        putBackWitness(cluster, "monday");
       } else {
         all.forEach(cluster::start);
         assertRefuses(cluster, "GET", ON_SHARD_0);
@@ -135,7 +135,7 @@ class RestoreTest {
       for (int node : first) {
         Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
       }
-      putBackWitness("before");
+      putBackWitness(cluster, "before");
       if (paused) {
         second.forEach(cluster::pause);
       }
@@ -175,8 +175,10 @@ class RestoreTest {
     for (int node : List.of(0, 1, 2)) {
       Snapshot.putBack(backups.resolve("before-" + node), cluster.data(node));
     }
-    putBackWitness("before");
+    putBackWitness(cluster, "before");
     IntStream.range(0, 6).forEach(cluster::start);
+    // The other disks are well ahead of that witness.
+    cluster.run("resume").succeeds();
 
     cluster.await("shard 0 serves", it -> it.shards().getFirst().leader() != null);
   }
@@ -288,7 +290,7 @@ class RestoreTest {
       }
       Folders.erase(cluster.data(3).resolve("log"));
       DurabilityTest.copy(backups.resolve("monday-3/log"), cluster.data(3).resolve("log"));
-      putBackWitness("monday");
+      putBackWitness(cluster, "monday");
       startAll(cluster);
       write(cluster, 0);
 
@@ -308,13 +310,25 @@ class RestoreTest {
       DurabilityTest.copy(cluster.data(node), backups.resolve(name + "-" + node));
     }
     if (nodes.containsAll(List.of(0, 1, 2))) {
+      List<Integer> paused = pauseTheRunning(cluster);
       DurabilityTest.copy(dir.resolve("witness"), backups.resolve(name + "-witness"));
+      paused.forEach(cluster::resume);
     }
   }
 
   /** Disk marks then show nothing, as after snapshots from a cluster's last second. */
-  private void putBackWitness(String name) throws IOException {
+  private void putBackWitness(TestCluster cluster, String name) throws IOException {
+    List<Integer> paused = pauseTheRunning(cluster);
     Snapshot.putBack(backups.resolve(name + "-witness"), dir.resolve("witness"));
+    paused.forEach(cluster::resume);
+  }
+
+  /** Every node that runs replaces a file in the witness each second. */
+  private List<Integer> pauseTheRunning(TestCluster cluster) {
+    List<Integer> running =
+        LocalCluster.in(new ClusterFolder(dir)).ids().stream().filter(cluster::runs).toList();
+    running.forEach(cluster::pause);
+    return running;
   }
 
   private static void startAll(TestCluster cluster) {

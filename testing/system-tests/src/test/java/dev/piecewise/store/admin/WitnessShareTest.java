@@ -75,6 +75,20 @@ class WitnessShareTest {
     assertAccepted(share);
   }
 
+  /** B315. */
+  @Test
+  void aLinkToAVolumeThatIsNotMountedIsFollowed() throws IOException {
+    write("etc/fstab", entry("ext4"));
+    for (Path target : List.of(point, point.resolve("missing"))) {
+      Path link = Files.createSymbolicLink(dir.resolve("to " + target.getFileName()), target);
+      assertRefused(shareOf(link.resolve("books")), "is declared as a mount point");
+      // Only a wait notices this.
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> Provisioning.awaitVolume(link, dir))
+          .isInstanceOf(InterruptedException.class);
+    }
+  }
+
   @Test
   void aShareThatIsDeclaredThroughALinkMustBeMounted() throws IOException {
     Path link = Files.createSymbolicLink(dir.resolve("link"), point);

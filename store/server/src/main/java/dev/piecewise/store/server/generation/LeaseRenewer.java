@@ -35,6 +35,10 @@ public final class LeaseRenewer implements AutoCloseable {
   private final LongSupplier uptimeMillis;
   private final Thread thread = Thread.ofPlatform().daemon().name("lease").unstarted(this::run);
   private volatile long triedAtMillis;
+  private boolean hasTriedOnce;
+
+  /** Whether the node has had no lease since it was last paused. */
+  private volatile boolean mayHaveBeenReplaced;
 
   /** Tries the witness before it returns, but no peer. */
   public LeaseRenewer(
@@ -44,7 +48,8 @@ public final class LeaseRenewer implements AutoCloseable {
     this.peers = peers;
     this.uptimeMillis = uptimeMillis;
     long beganMillis = uptimeMillis.getAsLong();
-    triedAtMillis = beganMillis - (askWitness(beganMillis) ? 0 : NodeLease.VALIDITY.toMillis());
+    hasTriedOnce = askWitness(beganMillis);
+    triedAtMillis = beganMillis - (hasTriedOnce ? 0 : NodeLease.VALIDITY.toMillis());
   }
 
   public void start() {
@@ -54,6 +59,11 @@ public final class LeaseRenewer implements AutoCloseable {
   /** If not, as after a pause, the node will know within a second whether it has a lease. */
   public boolean hasTriedLately() {
     return uptimeMillis.getAsLong() - triedAtMillis < NodeLease.VALIDITY.toMillis();
+  }
+
+  /** Whether the node has run without a pause since it last had a lease, or since its start. */
+  public boolean hasKeptRunning() {
+    return hasTriedLately() && !mayHaveBeenReplaced;
   }
 
   private void run() {
@@ -70,6 +80,7 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void renew() {
+    boolean wasInDoubt = mayHaveBeenReplaced;
     long beganMillis = uptimeMillis.getAsLong();
     if (poller.location().equals(Witness.NONE) && !hasTriedLately()) {
       // Only a survivor can tell this node of a recovery during its pause.
@@ -78,6 +89,9 @@ public final class LeaseRenewer implements AutoCloseable {
     if (!askWitness(beganMillis)) {
       askPeers();
     }
+    boolean wasPaused = hasTriedOnce && !hasTriedLately();
+    mayHaveBeenReplaced = !lease.isHeld() && (wasPaused || wasInDoubt);
+    hasTriedOnce = true;
     triedAtMillis = beganMillis;
   }
 

@@ -67,8 +67,7 @@ final class GenerationWiring implements AutoCloseable {
             });
     var peers = new LeaseRenewer.Peers(generation::possibleSurvivors, node::roundTrip);
     renewer = new LeaseRenewer(lease, poller, peers, Uptime.SYSTEM);
-    // Another node's coordinator has a lease of its own, and would pass this node's answers on.
-    node.restrict(Set.of(Shard.REPLICA, Shard.CLIENT), this::holdsLease);
+    node.restrict(Set.of(Shard.REPLICA, Shard.CLIENT), this::mayAnswerPeers);
     generation.listen(
         new NodeGeneration.Listener() {
           @Override
@@ -121,6 +120,14 @@ final class GenerationWiring implements AutoCloseable {
   /** Whether what the node's machines have said until now may be passed on. */
   boolean holdsLease() {
     return generation.mayAnswerUnder(lease);
+  }
+
+  /**
+   * Another node's lease shows that there has been no recovery, but not that this process is still
+   * its node's. Only one that has stood still can have a clone whose disk is not known to be old.
+   */
+  private boolean mayAnswerPeers() {
+    return holdsLease() || (renewer.hasKeptRunning() && !lease.isReplaced());
   }
 
   GenerationAdmin admin(WitnessAccess access) {
