@@ -9,9 +9,12 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Renews a {@link NodeLease} once a second: by the witness, and failing that by the peers. */
 public final class LeaseRenewer implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(LeaseRenewer.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** For the witness, and then again for the peers. A later answer still counts. */
@@ -36,6 +39,7 @@ public final class LeaseRenewer implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().daemon().name("lease").unstarted(this::run);
   private volatile long triedAtMillis;
   private boolean hasTriedOnce;
+  private String loggedObstacle = "";
 
   /** Whether the node has had no lease since it was last paused. */
   private volatile boolean mayHaveBeenReplaced;
@@ -92,7 +96,29 @@ public final class LeaseRenewer implements AutoCloseable {
     boolean wasPaused = hasTriedOnce && !hasTriedLately();
     mayHaveBeenReplaced = !lease.isHeld() && (wasPaused || wasInDoubt);
     hasTriedOnce = true;
+    long sinceMillis = uptimeMillis.getAsLong() - triedAtMillis;
     triedAtMillis = beganMillis;
+    if (wasPaused) {
+      log.info("This node could not renew its lease for {} ms.", sinceMillis);
+    }
+    logChange();
+  }
+
+  private void logChange() {
+    String obstacle = "";
+    if (lease.isReplaced()) {
+      obstacle = "another process has started with its id";
+    } else if (!lease.awaited().isEmpty()) {
+      obstacle = "it reaches neither the witness nor nodes " + lease.awaited();
+    }
+    if (obstacle.equals(loggedObstacle)) {
+      return;
+    } else if (obstacle.isEmpty()) {
+      log.info("This node has a lease again.");
+    } else {
+      log.warn("This node answers no client, since {}. See status.", obstacle);
+    }
+    loggedObstacle = obstacle;
   }
 
   private boolean askWitness(long beganMillis) {
