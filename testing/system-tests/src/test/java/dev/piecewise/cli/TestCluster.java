@@ -102,8 +102,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** A connection that may change the cluster. */
   public Client connectAsOperator(int node) throws IOException {
-    return Operators.connect(
-        cluster.config().node(node).client(), cluster.config().connectivity(), secret(), PATIENCE);
+    return Operators.connect(cluster.config(), node, secret(), PATIENCE);
   }
 
   public ClusterSecret secret() {

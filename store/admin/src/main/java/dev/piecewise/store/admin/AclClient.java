@@ -87,12 +87,7 @@ final class AclClient {
   }
 
   private Optional<AclReport> askFirstNode(List<String> command) {
-    try (var client =
-        Operators.connect(
-            config.node(nodes.getFirst()).client(),
-            config.connectivity(),
-            secret,
-            Operators.SILENCE)) {
+    try (var client = Operators.connect(config, nodes.getFirst(), secret, Operators.SILENCE)) {
       switch (client.call(command)) {
         case Reply.Bulk(String json) -> {
           return Optional.of(Json.readReply(json, AclReport.class));

@@ -4,9 +4,8 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.backup.Backup;
-import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.BackupRelay;
-import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,8 +32,8 @@ final class BackupConnections implements AutoCloseable {
 
   private static final double FIRST_SHARE = 0.2;
 
-  private final Address node;
-  private final Connectivity own;
+  private final ClusterConfig config;
+  private final int node;
   private final ClusterSecret secret;
   private final int rowsPerSecond;
   private final Queue<Client> idle = new ConcurrentLinkedQueue<>();
@@ -48,9 +47,9 @@ final class BackupConnections implements AutoCloseable {
   /** After a failure the node is left alone for as long as that took, or each call would wait. */
   private volatile long avoidedUntilNanos = System.nanoTime();
 
-  BackupConnections(Address node, Connectivity own, ClusterSecret secret, int rowsPerSecond) {
+  BackupConnections(ClusterConfig config, int node, ClusterSecret secret, int rowsPerSecond) {
     this.node = node;
-    this.own = own;
+    this.config = config;
     this.secret = secret;
     this.rowsPerSecond = rowsPerSecond;
   }
@@ -101,11 +100,13 @@ final class BackupConnections implements AutoCloseable {
     long began = System.nanoTime();
     Client client = idle.poll();
     try {
-      client = client == null ? Operators.connect(node, own, secret, SILENCE) : client;
+      client = client == null ? Operators.connect(config, node, secret, SILENCE) : client;
       Reply reply = client.call(command);
       idle.add(client);
       if (reply instanceof Reply.Failure(String text) && text.contains("PIECEWISE")) {
-        throw new Exit(Exit.FAILED, "the node at " + node + " runs another release: " + text + ".");
+        throw new Exit(
+            Exit.FAILED,
+            "the node at " + config.node(node).client() + " runs another release: " + text + ".");
       }
       return reply instanceof Reply.Bulk(String text) ? text : "";
     } catch (IOException _) {

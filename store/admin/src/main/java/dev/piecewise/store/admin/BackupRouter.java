@@ -66,9 +66,7 @@ final class BackupRouter implements AutoCloseable {
           connections
               .computeIfAbsent(
                   known.config().node(replica.node()).client(),
-                  address ->
-                      new BackupConnections(
-                          address, known.config().connectivity(), secret, rowsPerSecond))
+                  _ -> new BackupConnections(known.config(), replica.node(), secret, rowsPerSecond))
               .ask(
                   BackupRelay.command(
                       replica.shard(), subscriber, subscriber + number, slot, query),

@@ -2,7 +2,6 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.client.Reply;
-import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ChangeReport;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
@@ -52,9 +51,8 @@ final class ChangeSubmission {
     Instant deadline = Instant.now().plus(limit);
     Instant heard = Instant.now();
     for (int turn = 0; Instant.now().isBefore(deadline); turn++) {
-      Address node = cluster.config().node(nodes.get(turn % nodes.size())).client();
-      try (var client =
-          Operators.connect(node, cluster.config().connectivity(), clusterSecret, SILENCE)) {
+      int node = nodes.get(turn % nodes.size());
+      try (var client = Operators.connect(cluster.config(), node, clusterSecret, SILENCE)) {
         for (int ask = 0; ask < ASKS_OF_ONE_NODE && Instant.now().isBefore(deadline); ask++) {
           if (!(client.call(command) instanceof Reply.Bulk(String json))) {
             break;

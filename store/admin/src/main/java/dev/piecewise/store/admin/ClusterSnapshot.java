@@ -219,8 +219,7 @@ public record ClusterSnapshot(
 
   /** Empty too if the node has another secret. */
   <T> Optional<T> askAsOperator(int node, ClusterSecret secret, String question, Class<T> answer) {
-    Address address = config.node(node).client();
-    try (var client = Operators.connect(address, config.connectivity(), secret, SILENCE)) {
+    try (var client = Operators.connect(config, node, secret, SILENCE)) {
       return ask(client, question, answer);
     } catch (IOException | IllegalArgumentException | Exit _) {
       return Optional.empty();

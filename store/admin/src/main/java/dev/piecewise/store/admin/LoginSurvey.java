@@ -22,9 +22,7 @@ record LoginSurvey(ClusterSnapshot cluster, ClusterSecret secret) {
 
   private Optional<Boolean> ask(int node) {
     ClusterConfig config = cluster.config();
-    try (var client =
-        Operators.connect(
-            config.node(node).client(), config.connectivity(), secret, Operators.SILENCE)) {
+    try (var client = Operators.connect(config, node, secret, Operators.SILENCE)) {
       return client.call("PIECEWISE", "LOGINS") instanceof Reply.Bulk(String json)
           ? Optional.of(Json.readReply(json, Boolean.class))
           : Optional.empty();

@@ -8,6 +8,7 @@ import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Connectivity;
+import dev.piecewise.store.server.node.Json;
 import dev.piecewise.store.server.node.OperatorToken;
 import java.io.IOException;
 import java.net.Socket;
@@ -34,7 +35,7 @@ public final class Operators {
   static void requireSecret(ClusterSnapshot cluster, ClusterSecret secret) {
     ClusterConfig config = cluster.config();
     for (int node : cluster.reports().keySet()) {
-      try (var _ = connect(config.node(node).client(), config.connectivity(), secret, SILENCE)) {
+      try (var _ = connect(config, node, secret, SILENCE)) {
         return;
       } catch (IOException _) {
         // Another node may answer.
@@ -43,11 +44,30 @@ public final class Operators {
   }
 
   /**
+   * Logs in at a node of the described cluster. Another cluster may have taken its address, and
+   * have the same secret. That fails as a node that is down does.
+   */
+  public static Client connect(
+      ClusterConfig config, int node, ClusterSecret secret, Duration silence) throws IOException {
+    Address address = config.node(node).client();
+    Client client = logIn(address, config.connectivity(), secret, silence);
+    try {
+      if (client.call("PIECEWISE", "CONFIG") instanceof Reply.Bulk(String json)
+          && config.matches(Json.readReply(json, ClusterConfig.class).identity())) {
+        return client;
+      }
+      throw new IOException("the node at " + address + " does not say that it is of this cluster");
+    } catch (IOException | RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
+  }
+
+  /**
    * Connects, and logs in once the node has proved itself. Ends the verb if the node has another
    * secret.
    */
-  public static Client connect(
-      Address node, Connectivity own, ClusterSecret clusterSecret, Duration silence)
+  static Client logIn(Address node, Connectivity own, ClusterSecret clusterSecret, Duration silence)
       throws IOException {
     Socket socket = dial(node, own, silence);
     var client = new Client(socket);

@@ -156,12 +156,7 @@ final class ShardReconciliation {
   }
 
   private Optional<ReconciliationReport> poll(int node) {
-    try (var client =
-        Operators.connect(
-            cluster.config().node(node).client(),
-            cluster.config().connectivity(),
-            clusterSecret,
-            SILENCE)) {
+    try (var client = Operators.connect(cluster.config(), node, clusterSecret, SILENCE)) {
       return client.call("PIECEWISE", "RECONCILE", runId) instanceof Reply.Bulk(String json)
           ? Optional.of(Json.readReply(json, ReconciliationReport.class))
           : Optional.empty();

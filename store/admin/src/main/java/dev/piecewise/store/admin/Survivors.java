@@ -25,12 +25,7 @@ record Survivors(ClusterSnapshot cluster, ClusterSecret secret) {
   Reply send(int node, List<?> words) {
     var command = new ArrayList<>(List.of("PIECEWISE"));
     words.forEach(word -> command.add(word.toString()));
-    try (var client =
-        Operators.connect(
-            cluster.config().node(node).client(),
-            cluster.config().connectivity(),
-            secret,
-            SILENCE)) {
+    try (var client = Operators.connect(cluster.config(), node, secret, SILENCE)) {
       return client.call(command);
     } catch (IOException _) {
       throw new Exit(Exit.FAILED, "node " + node + " has stopped answering. Run recover again.");

@@ -67,8 +67,7 @@ public final class UpgradeCommand implements Runnable {
 
   private static void ask(ClusterConfig config, int node, ClusterSecret secret, int version) {
     String problem;
-    try (var client =
-        Operators.connect(config.node(node).client(), config.connectivity(), secret, SILENCE)) {
+    try (var client = Operators.connect(config, node, secret, SILENCE)) {
       Reply reply = client.call("PIECEWISE", "UPGRADE", Integer.toString(version));
       if (!(reply instanceof Reply.Failure(String text))) {
         return;

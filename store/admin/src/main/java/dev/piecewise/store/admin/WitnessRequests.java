@@ -43,8 +43,7 @@ record WitnessRequests(ClusterConfig config, ClusterSecret secret) {
     List<String> command =
         Stream.concat(Stream.of("PIECEWISE", "WITNESS"), step.stream().map(Object::toString))
             .toList();
-    try (var client =
-        Operators.connect(config.node(node).client(), config.connectivity(), secret, TIMEOUT)) {
+    try (var client = Operators.connect(config, node, secret, TIMEOUT)) {
       Reply reply = client.call(command);
       return reply instanceof Reply.Bulk(String json)
           ? Optional.ofNullable(Json.readReply(json, WitnessAdmin.Outcome.class).problem())

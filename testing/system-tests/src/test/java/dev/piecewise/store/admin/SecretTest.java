@@ -89,8 +89,7 @@ class SecretTest {
       Verb.run("split", 0, "--connect", node.client(), "--secret-file", file).succeeds();
       ClusterSecret clusterSecret = folder.secretFile().read();
       try (var operator =
-          Operators.connect(
-              node.client(), Connectivity.PLAIN, clusterSecret, TestCluster.PATIENCE)) {
+          Operators.logIn(node.client(), Connectivity.PLAIN, clusterSecret, TestCluster.PATIENCE)) {
         String far = "h".repeat(256) + ":1";
         assertThat(operator.call("PIECEWISE", "CHANGE", "1", "JOIN", far, far + "0", "true"))
             .isEqualTo(new Reply.Failure("ERR a host's name has at most 255 bytes"));
@@ -127,8 +126,7 @@ class SecretTest {
       var verb =
           new FutureTask<>(
               () ->
-                  Operators.connect(
-                      place, Connectivity.PLAIN, clusterSecret, TestCluster.PATIENCE));
+                  Operators.logIn(place, Connectivity.PLAIN, clusterSecret, TestCluster.PATIENCE));
       Thread.startVirtualThread(verb);
       try (Socket victim = relay.accept()) {
         var heard = new BufferedReader(new InputStreamReader(victim.getInputStream(), UTF_8));
