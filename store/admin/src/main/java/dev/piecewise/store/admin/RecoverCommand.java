@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -50,6 +51,9 @@ public final class RecoverCommand implements Callable<Integer> {
           "The witness from now on, or none: for a copy of a cluster, or if the witness is lost.")
   private String witness;
 
+  @Option(names = "--list", description = "Only prints again what earlier runs have given up.")
+  private boolean list;
+
   @Mixin private TargetOptions target;
 
   @Option(
@@ -72,6 +76,11 @@ public final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterSnapshot cluster = ClusterSnapshot.of(target.config()).withUnreached();
+    if (cluster.reports().isEmpty()) {
+      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
+    } else if (list) {
+      return printEarlierRuns(new Survivors(cluster, target.secret()));
+    }
     requireAccountedFor(cluster);
     if (!accepted) {
       throw new Exit(
@@ -81,11 +90,20 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
-    // What is given up cannot be listed again, so no step follows a line that was not written.
-    Consumer<String> say =
+    ClusterSecret clusterSecret = target.secret();
+    var survivors = new Survivors(cluster, clusterSecret);
+    var stored = new StoredReport(survivors, spec.commandLine().getErr()::println);
+    // No step follows a line that was not written, since the survivors may be unable to store it.
+    Consumer<StoredReport.Line> print =
         line -> {
-          progress.println(line);
+          stored.add(line);
+          progress.println(line.sentence());
           WatchedOutput.requireWritten(progress);
+        };
+    Consumer<String> say =
+        sentence -> {
+          print.accept(new StoredReport.Line(sentence, null));
+          stored.flush();
         };
     var forced = new ArrayList<ForcedRecovery.Forced>();
     Instant deadline = Instant.now().plus(timeout);
@@ -101,16 +119,16 @@ public final class RecoverCommand implements Callable<Integer> {
 
           @Override
           public void restoringTopology(int from) {
-            progress.printf(
-                "No node has a topology, so it is taken from the directory's replica on node %d. If"
-                    + " that has lost its log, the latest moves and splits may be missing.%n",
-                from);
+            say.accept(
+                ("No node has a topology, so it is taken from the directory's replica on node %d."
+                        + " If that has lost its log, the latest moves and splits may be missing.")
+                    .formatted(from));
           }
 
           @Override
           public void atRisk(Losses.Transaction transaction) {
             atRisk.add(transaction);
-            say.accept(transaction.sentence());
+            print.accept(new StoredReport.Line(transaction.sentence(), transaction));
           }
 
           @Override
@@ -119,8 +137,6 @@ public final class RecoverCommand implements Callable<Integer> {
             writes.sentences().forEach(say);
           }
         };
-    ClusterSecret clusterSecret = target.secret();
-    var survivors = new Survivors(cluster, clusterSecret);
     var generation = new GenerationChange(survivors, newWitness(cluster), say);
     var recovery = new ForcedRecovery(survivors, generation, lost, deadline, listener);
     recovery.run();
@@ -145,6 +161,25 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     recovery.awaitUncertainOutcomes();
     awaitDropOfRemoved(cluster, deadline);
+    return Exit.HELD;
+  }
+
+  private int printEarlierRuns(Survivors survivors) {
+    if (accepted || !lost.isEmpty() || witness != null) {
+      throw new Exit(Exit.BAD_INPUT, "--list recovers nothing, so give it alone.");
+    }
+    List<StoredReport.Run> runs = StoredReport.readAll(survivors);
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.write(Map.of("runs", runs)));
+    } else if (runs.isEmpty()) {
+      out.println("No node that answers has the report of a recovery.");
+    } else {
+      for (StoredReport.Run run : runs) {
+        out.printf("The run of %s:%n", run.began());
+        run.lines().forEach(line -> out.println(line.sentence()));
+      }
+    }
     return Exit.HELD;
   }
 
@@ -177,9 +212,6 @@ public final class RecoverCommand implements Callable<Integer> {
 
   /** A node that is merely away may have the only copy of a write, or of the latest topology. */
   private void requireAccountedFor(ClusterSnapshot cluster) {
-    if (cluster.reports().isEmpty()) {
-      throw new Exit(Exit.FAILED, "no node of the cluster answers.");
-    }
     for (int node : lost) {
       Exit.onBadInput(() -> cluster.config().node(node));
       if (cluster.reports().containsKey(node)) {

@@ -57,6 +57,10 @@ class UncertainOutcomeTest {
       try (Client later = cluster.connect(0)) {
         assertHalvesStay(later);
       }
+      assertThat(cluster.run("recover", "--list", "--json").succeeds().json().findValues("at_risk"))
+          .containsExactlyElementsOf(report.json().get("at_risk"));
+      assertThat(cluster.run("recover", "--list").succeeds().out())
+          .contains("id " + LOST_ID, "UNKNOWN: in slots", "Shard 1 restarts from node 2");
     }
   }
 

@@ -120,6 +120,8 @@ final class AdminCommands implements AutoCloseable {
           inJson(() -> version.raise(words.getLast()));
       case String it when it.equals("GENERATION") ->
           inJson(() -> takeGenerationStep(words.subList(1, words.size())));
+      case String it when it.equals("REPORTS") ->
+          inJson(() -> new RecoveryReports(folder).answer(words.subList(1, words.size())));
       case String it when it.equals("RECOVER") ->
           inJson(
               () ->

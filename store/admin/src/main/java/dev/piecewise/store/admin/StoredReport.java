@@ -1,0 +1,123 @@
+package dev.piecewise.store.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryReports.Page;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What a run of {@code recover} says that it gives up. Survivors store it, since the run may be
+ * interrupted or its output lost, and no later run finds the same again.
+ */
+final class StoredReport {
+  private static final int COPIES = 3;
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** Ends each line's JSON, which never contains it. */
+  private static final String END = "\0";
+
+  /** One sentence, and the transaction that it is about, or null. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Line(String sentence, Losses.Transaction atRisk) {}
+
+  record Run(String began, List<Line> lines) {}
+
+  private final Survivors survivors;
+  private final Consumer<String> warnings;
+
+  /** The nodes that have not failed to store a page. */
+  private final List<Integer> keepers;
+
+  private final long beganMillis = System.currentTimeMillis();
+  private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
+  private int pages;
+
+  StoredReport(Survivors survivors, Consumer<String> warnings) {
+    this.warnings = warnings;
+    this.survivors = survivors;
+    keepers = new ArrayList<>(survivors.ids());
+  }
+
+  void add(Line line) {
+    unsent.writeBytes((Json.write(line) + END).getBytes(UTF_8));
+    if (unsent.size() >= PAGE_BYTES / 2) {
+      flush();
+    }
+  }
+
+  /** Returns once the lines are on disk, unless no node can store them. */
+  void flush() {
+    byte[] bytes = unsent.toByteArray();
+    unsent.reset();
+    for (int from = 0; from < bytes.length; from += PAGE_BYTES) {
+      store(Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PAGE_BYTES)));
+    }
+  }
+
+  private void store(byte[] page) {
+    String name = "%016x-%08x".formatted(beganMillis, pages++);
+    List<String> request =
+        List.of("REPORTS", "PUT", name, Base64.getEncoder().encodeToString(page));
+    for (int stored = 0; stored < Math.min(COPIES, keepers.size()); ) {
+      try {
+        survivors.call(keepers.get(stored), request, Page.class);
+        stored++;
+      } catch (Exit _) {
+        keepers.remove(stored);
+        if (keepers.isEmpty()) {
+          warnings.accept("No node stores this report, so keep what is printed.");
+        }
+      }
+    }
+  }
+
+  /** Every run of which any of the nodes has a report, oldest first. */
+  static List<Run> readAll(Survivors survivors) {
+    var pages = new TreeMap<String, String>();
+    for (int node : survivors.ids()) {
+      for (Page page = after("", node, survivors);
+          page.name() != null;
+          page = after(page.name(), node, survivors)) {
+        pages.put(page.name(), page.base64());
+      }
+    }
+    var runs = new TreeMap<Long, List<String>>();
+    pages.forEach(
+        (name, base64) -> {
+          List<String> run =
+              runs.computeIfAbsent(
+                  HexFormat.fromHexDigitsToLong(name, 0, 16), _ -> new ArrayList<>());
+          if (HexFormat.fromHexDigits(name, 17, name.length()) != run.size()) {
+            throw new Exit(Exit.FAILED, "a part of the list is only on nodes that do not answer.");
+          }
+          run.add(base64);
+        });
+    return runs.entrySet().stream()
+        .map(it -> new Run(Instant.ofEpochMilli(it.getKey()).toString(), linesIn(it.getValue())))
+        .toList();
+  }
+
+  private static Page after(String name, int node, Survivors survivors) {
+    return survivors.call(node, List.of("REPORTS", "AFTER", name), Page.class);
+  }
+
+  /** A run that was interrupted may have stored a part of its last line, and not acted on it. */
+  private static List<Line> linesIn(List<String> pages) {
+    var bytes = new ByteArrayOutputStream();
+    pages.forEach(page -> bytes.writeBytes(Base64.getDecoder().decode(page)));
+    String[] lines = bytes.toString(UTF_8).split(END, -1);
+    return Arrays.stream(lines, 0, lines.length - 1)
+        .map(line -> Json.readReply(line, Line.class))
+        .toList();
+  }
+}
