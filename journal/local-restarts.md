@@ -47,8 +47,7 @@ Two could be a majority of the new members, so a second is still waited for. [B1
 
 `store.tidy-resharding` found an older stall after 2,230 runs. The witness had a topology that the directory had yet to commit. One of its members restarted, and another came back empty and heard the previous topology from a late message.
 Only a node with *no* topology took the witness's, so it waited for the directory, which needed its vote. The first cure let it take that topology, and was wrong: beside restored backups, it then gave them a later topology than their data, as `GenerationTest` showed.
-The second let it count only for the directory, and broke the promise that no replica is listed by an old topology, in `placement.old-disks.new-witness`. Both were taken out, so this is **open, as B231**, and has no test on processes.
-By reading, an old disk stalls in the same way, and a restart of any intact node ends it, since that node takes the witness's topology and passes it on. To try: let running nodes do that too while the directory is silent.
+The second let it count only for the directory, and broke the promise that no replica is listed by an old topology, in `placement.old-disks.new-witness`. Both were taken out, and it became [B231](bug-231-an-untold-topology.md).
 
 ## All of it, under load
 

@@ -362,6 +362,9 @@ public final class NodeAgent implements Machine<Object> {
         }
         tellRemovedNodes(context);
         restartCheck.tick(topology, context);
+        if (directory().contains(context.self().node())) {
+          restartCheck.watchDirectory(reportedTo == DirectoryProtocol.HEARSAY, topology, context);
+        }
         if (reportedTo == DirectoryProtocol.HEARSAY) {
           askAround(context);
         }

@@ -26,6 +26,9 @@ import java.util.Optional;
  * witness's. An operator's word stands in for both. See docs/old-disks.md.
  */
 final class RestartCheck {
+  /** Far longer than an election takes. */
+  static final int SILENT_DIRECTORY_TICKS = 15;
+
   private final DiskMarks marks;
   private final String foundingWitness;
   private final RestartRules rules;
@@ -48,6 +51,7 @@ final class RestartCheck {
   /** How much longer the directory alone is asked. */
   private int ticksLeft;
 
+  private int silentDirectoryTicks;
   private boolean hasRecentTopology;
   private boolean hasComparedWithDirectory;
   private boolean isLogged;
@@ -196,6 +200,24 @@ final class RestartCheck {
     }
   }
 
+  /**
+   * A tick on one of the directory's nodes. The witness may have a topology of which no node was
+   * told. An erased or old disk then counts only once another node has passed that on, and the
+   * directory's election may need it. So this node reads the witness, as it would if it restarted.
+   */
+  void watchDirectory(boolean isSilent, Topology topology, Context context) {
+    silentDirectoryTicks =
+        isSilent && hasPassed() ? Math.min(silentDirectoryTicks + 1, SILENT_DIRECTORY_TICKS) : 0;
+    String location = witness(topology);
+    if (silentDirectoryTicks == SILENT_DIRECTORY_TICKS
+        && marks.isOriginal()
+        && !location.equals(Witness.NONE)
+        && !location.equals(asked)) {
+      silentDirectoryTicks = 0;
+      send(new Witness.Read(location, context.self(Witness.CLIENT)), context);
+    }
+  }
+
   /** The new mark may be all that it was waiting for. */
   void onMarkSynced(Topology topology, Context context) {
     String location = witness(topology);
@@ -248,6 +270,11 @@ final class RestartCheck {
         context.mark("lease outwaited");
         marks.compare(marks.madeElsewhere(contents.starts()), context);
         mayHaveRival = false;
+      }
+      case Witness.Contents contents when hasPassed() -> {
+        // The read may have held up a mark.
+        onMarkSynced(topology, context);
+        return untoldChangesIn(contents, topology, context);
       }
       case Witness.StartRecorded _ -> {
         if (!isOnRecord()) {
@@ -307,6 +334,20 @@ final class RestartCheck {
     isWitnessed |= !marks.isOriginal();
     onMarkSynced(topology, context);
     return adopts ? Optional.of(recorded.since(topology.epoch())) : Optional.empty();
+  }
+
+  private Optional<Topology> untoldChangesIn(
+      Witness.Contents contents, Topology topology, Context context) {
+    Topology untold = contents.latest().map(WitnessRecord::topology).orElse(topology);
+    if (untold.epoch() > topology.epoch()
+        && untold.descendsFrom(topology)
+        && untold.withFoundingWitness(foundingWitness).witness().equals(contents.location())
+        && marks.isOriginal()
+        && marks.covers(marksIn(contents, context.self().node()))) {
+      context.mark("topology taken from the witness while the directory is silent");
+      return Optional.of(untold.since(topology.epoch()));
+    }
+    return Optional.empty();
   }
 
   /** The node may have heard of a later topology since it asked, but had none before. */
