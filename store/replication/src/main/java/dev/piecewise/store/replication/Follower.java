@@ -127,16 +127,14 @@ final class Follower {
   private void refuse(long index, Context context) {
     context.mark("leader of another history");
     self.becomeSuspect();
-    self.send(
-        leader,
+    reply(
         new Raft.HistoryMismatch(self.term(), leaderIncarnation, self.witnessForLeader(), index),
         context);
   }
 
   void acknowledge(Context context) {
     long matched = Math.min(verified, log.durableIndex());
-    self.send(
-        leader,
+    reply(
         new Raft.AppendAccepted(
             self.term(), leaderIncarnation, self.witnessForLeader(), matched, round),
         context);
@@ -188,6 +186,16 @@ final class Follower {
             self.witnessForLeader(),
             missing.index(),
             log.pointAt(hint));
-    self.send(leader, reply, context);
+    reply(reply, context);
+  }
+
+  /**
+   * A replica whose disk hangs can neither store nor vote. It keeps silent, so that it is demoted
+   * like any other that is absent. The leader of an idle log could not tell in any other way.
+   */
+  private void reply(Raft.Reply reply, Context context) {
+    if (!context.isDiskHung()) {
+      self.send(leader, reply, context);
+    }
   }
 }

@@ -257,12 +257,13 @@ final class Leader {
 
   /**
    * Returns the node to hand the lead to, or {@code NOBODY}. A leader whose client is making a copy
-   * can serve nobody meanwhile.
+   * can serve nobody meanwhile. One whose disk hangs can be demoted only by another.
    */
   int beat(Context context) {
     release(context);
-    int successor =
-        client.isWhole() ? reconfiguration.preferredIfReady() : reconfiguration.deputy();
+    boolean isUnfit =
+        !client.isWhole() || (context.isDiskHung() && progressTracker.hasQuorumOfFollowers());
+    int successor = isUnfit ? reconfiguration.deputy() : reconfiguration.preferredIfReady();
     if (successor == NOBODY) {
       FollowerProgress.News news = news();
       progressTracker.all().forEach(followerProgress -> followerProgress.beat(news, context));
@@ -271,7 +272,7 @@ final class Leader {
       demoteTheAbsent(context);
       askForDeferredCheck(context);
       context.setTimer(ReplicaTimer.Plain.HEARTBEAT, timing.heartbeat());
-    } else if (!client.isWhole()) {
+    } else if (isUnfit) {
       context.mark("lead left to a deputy");
     }
     return successor;

@@ -107,6 +107,11 @@ final class ProgressTracker {
         > 0;
   }
 
+  /** Whether those that answer are a quorum without the leader. */
+  boolean hasQuorumOfFollowers() {
+    return reachedByQuorum(0, followerProgress -> followerProgress.isReachable() ? 1 : 0) > 0;
+  }
+
   /** A member of another history is waited for, since it counts again once it has been emptied. */
   boolean hasReachableQuorum() {
     return reachedByQuorum(1, followerProgress -> followerProgress.isReachable() ? 1 : 0) > 0

@@ -122,6 +122,10 @@ final class DrivenGroup {
     private Replica replica;
     private long incarnation;
     long reign;
+
+    /** Unless this is null, syncs wait in it. */
+    private Queue<Runnable> hungSyncs;
+
     private long position;
 
     private Node(int id) {
@@ -143,6 +147,16 @@ final class DrivenGroup {
     void bootEmpty() {
       restore(new Backup(Map.of(), List.of()));
       boot();
+    }
+
+    void hangDisk() {
+      hungSyncs = new ArrayDeque<>();
+    }
+
+    void releaseDisk() {
+      work.addAll(hungSyncs);
+      hungSyncs = null;
+      settle();
     }
 
     Backup backUp() {
@@ -308,7 +322,12 @@ final class DrivenGroup {
 
     @Override
     public void sync(Object reminder) {
-      work.add(() -> replica.remind(reminder, this));
+      (isDiskHung() ? hungSyncs : work).add(() -> replica.remind(reminder, this));
+    }
+
+    @Override
+    public boolean isDiskHung() {
+      return hungSyncs != null;
     }
 
     @Override

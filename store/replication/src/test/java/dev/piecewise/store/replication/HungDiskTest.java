@@ -1,0 +1,50 @@
+package dev.piecewise.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** B287. A member whose disk hangs counts as absent. */
+class HungDiskTest {
+  private final DrivenGroup group = new DrivenGroup();
+
+  /** Node 0 leads. An idle log has no sync of its own that could be seen to stall. */
+  @ParameterizedTest
+  @CsvSource({"2,1", "2,0", "0,1", "0,0"})
+  void itLosesItsVoteSoThatAnotherMayRestart(int hung, int writes) {
+    group.node(hung).hangDisk();
+    group.node(0).propose("before", writes);
+    passHalfAMinute();
+
+    group.node(1).boot();
+    group.run();
+    assertThat(group.leader()).isPresent();
+    group.leader().orElseThrow().propose("after", 1);
+    group.run();
+    assertThat(group.node(1).applied).hasSize(writes + 1).endsWith("after");
+
+    group.node(hung).releaseDisk();
+    passHalfAMinute();
+    assertThat(group.node(1).status().members().voters()).containsExactly(0, 1, 2);
+    assertThat(group.node(hung).applied).isEqualTo(group.node(1).applied);
+  }
+
+  @Test
+  void aLeaderStaysIfTheOthersCouldElectNobodyWithoutIt() {
+    group.node(2).cutOff = true;
+    group.node(0).suspect(2);
+    group.node(0).hangDisk();
+
+    group.node(0).beat(5);
+
+    assertThat(group.leader()).contains(group.node(0));
+  }
+
+  private void passHalfAMinute() {
+    for (int run = 0; run < 6; run++) {
+      group.run();
+    }
+  }
+}
