@@ -14,7 +14,8 @@
 | Call the disk old | That demands `recover`, though most often nothing is lost |
 | A stored flag for the doubt and the orderly stop | It needs the cluster's next version. And without the file `running`, a folder of 305d4910, whose last node may have outlived the directory, opens unattended |
 
-**Cost.** A power cut while the share is out, or takes over 2 s for a write, needs `resume`. Each node makes, syncs and deletes one empty file a second on the share, and lists a folder with a file for each node four times a second. That grows with the square of the nodes, and was not measured.
+**Cost.** A power cut while the share is out, or takes over 2 s for a write, needs `resume`. Each node makes, syncs and deletes one empty file a second on the share, and lists a folder with a file for each node four times a second. That grows with the square of the nodes. By arithmetic, not measurement: 3 nodes read about 50 entries a second, 48 read 9,000, and 768 make 768 synced files and 3,072 listings, which read 2.4 million entries, or some 350 MB.
+Before, 768 nodes made one file and 768 listings of one entry. An ordinary share is unlikely to carry that. Leases would then fall back on pings between all pairs, and a power cut would need `resume`. A folder for each node would make it linear.
 
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
 

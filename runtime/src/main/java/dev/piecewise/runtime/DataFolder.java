@@ -78,6 +78,11 @@ final class DataFolder implements AutoCloseable {
       lock();
       FolderCopyDetector.requireUnmixed(folder);
       folderOwnership.claim(!hasStores(folder));
+      for (Path store : List.of(folder.resolve(LOG), folder.resolve(TABLE))) {
+        if (Files.isDirectory(store) && isVacant(store)) {
+          DurableFiles.occupy(store);
+        }
+      }
       if (settings.discardsStores) {
         quarantine.abandon(List.of(folder.resolve(LOG), folder.resolve(TABLE)));
       } else if (replicated) {
@@ -114,7 +119,16 @@ final class DataFolder implements AutoCloseable {
   }
 
   static boolean hasStores(Path folder) {
-    return !Files.notExists(folder.resolve(LOG)) || !Files.notExists(folder.resolve(TABLE));
+    return !isVacant(folder.resolve(LOG)) || !isVacant(folder.resolve(TABLE));
+  }
+
+  /** A store's folder may be a volume of its own, which exists before the store does. */
+  private static boolean isVacant(Path store) {
+    try (var entries = Files.list(store)) {
+      return entries.allMatch(entry -> entry.endsWith("lost+found"));
+    } catch (IOException | UncheckedIOException _) {
+      return Files.notExists(store);
+    }
   }
 
   private DiskStore open(String name, Opener opener, Salvager salvager) throws IOException {

@@ -475,7 +475,10 @@ public record ClusterSnapshot(
             .count();
     // A member that was declared lost no longer counts towards a majority, but is still missed.
     long voters = members.stream().filter(node -> !config.node(node).removed()).count();
-    if (leader.isEmpty() || 2 * counting <= voters) {
+    boolean answersNobody =
+        conditions.containsValue(ReplicaCondition.NO_LEASE)
+            && reports.values().stream().allMatch(it -> it.disk().awaitsLease());
+    if (leader.isEmpty() || 2 * counting <= voters || answersNobody) {
       guestsOf(group)
           .filter(node -> reports.containsKey(node) && reports.get(node).diskHung())
           .forEach(node -> conditions.put(node, ReplicaCondition.DISK_HUNG));

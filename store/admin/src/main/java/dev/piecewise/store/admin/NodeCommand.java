@@ -220,14 +220,13 @@ public final class NodeCommand implements Callable<Integer> {
               + " \"founding\".");
     }
     if (found
-        && backup.isEmpty()
         && !self.joined()
-        && config.nodes().stream().anyMatch(Member::joined)) {
+        && config.nodes().stream().anyMatch(it -> it.joined() || it.removed())) {
       throw new Exit(
           Exit.BAD_INPUT,
-          "some described nodes have joined, so this cluster has been founded. A node that has lost"
-              + " its disk starts on an empty folder, without --found. To found another cluster,"
-              + " describe only its founders.");
+          "some described nodes have joined or been removed, so this cluster has been founded. A"
+              + " node that has lost its disk starts on an empty folder, without --found. To found"
+              + " or restore another cluster, delete the removed entries and each \"joined\".");
     }
     if (found) {
       if (backup.map(it -> it.manifest().needsLogins()).orElse(false)) {

@@ -52,6 +52,11 @@ final class DiskMarks {
     return history.standing() == Standing.ORIGINAL;
   }
 
+  /** See {@link MarkHistory#unmarked}. */
+  boolean isUnmarked() {
+    return isOriginal() && history.starts().isEmpty();
+  }
+
   boolean covers(List<DiskMark> onRecord) {
     return onRecord.stream().allMatch(history::covers);
   }

@@ -561,10 +561,15 @@ public final class NodeAgent implements Machine<Object> {
     return Math.max(topology.members().size(), setting.seed().members().size());
   }
 
+  /** A topology from before there were witnesses names none, and an empty node knows of none. */
   private DirectoryProtocol.TopologyUpdate hearsay(long known) {
+    Topology told =
+        topology.equals(Topology.NONE)
+            ? topology
+            : topology.withFoundingWitness(setting.seed().witness());
     return new DirectoryProtocol.TopologyUpdate(
         topology.fingerprint(),
-        topology.since(known),
+        told.since(known),
         DirectoryProtocol.HEARSAY,
         Optional.empty(),
         topologyTimelines);

@@ -301,7 +301,7 @@ final class RestartCheck {
     Optional<WitnessRecord> latest = contents.latest();
     Topology recorded = latest.map(WitnessRecord::topology).orElse(topology);
     List<DiskMark> onRecord = marksIn(contents, context.self().node());
-    if (latest.isEmpty() && !mayBeUnwritten(topology)) {
+    if (latest.isEmpty() && !mayBeUnwritten(topology, contents)) {
       problem = Optional.of("the witness has no record");
       return Optional.empty();
     } else if (recorded.epoch() < epochWhenAsked && marks.covers(onRecord)) {
@@ -313,6 +313,10 @@ final class RestartCheck {
         .equals(contents.location())) {
       follow(recorded, topology, context);
       return Optional.empty();
+    }
+    if (marks.isUnmarked() && recorded.isRemoved(context.self().node())) {
+      // It cannot show that it is a copy, and the record has dropped the mark that it is behind.
+      marks.distrust(context);
     }
     compareUnlessStale(onRecord, context);
     isOfAnotherHistory =
@@ -357,10 +361,13 @@ final class RestartCheck {
         : recorded.epoch() >= epochWhenAsked && own.descendsFrom(recorded);
   }
 
-  /** Any later witness had a record before a node was told of it. */
-  private static boolean mayBeUnwritten(Topology topology) {
+  /**
+   * Any later witness had a record before a node was told of it. A recovery voids that, and keeps
+   * only its survivors' starts.
+   */
+  private static boolean mayBeUnwritten(Topology topology, Witness.Contents contents) {
     return !topology.equals(Topology.NONE)
-        && topology.since(ShardMap.FOUNDING).settings().isEmpty();
+        && (topology.since(ShardMap.FOUNDING).settings().isEmpty() || !contents.starts().isEmpty());
   }
 
   private void follow(Topology recorded, Topology topology, Context context) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
@@ -90,6 +91,37 @@ class RestartCheckTest {
     node.restartOn(unmarked);
     hearWitness(FOUNDING);
     assertLostAndThenListed();
+  }
+
+  /** B296. It may be the cold copy from before an upgrade, which is to be recovered. */
+  @Test
+  void suchAFolderKeepsItsTopologyThoughItsNodeHasBeenRemovedSince() {
+    var unmarked = new TreeMap<>(oldDisk);
+    unmarked.remove(DirectoryRows.MARKS);
+    node.restartOn(unmarked);
+    var removed =
+        new ClusterMember(
+            DrivenNode.ID,
+            1,
+            PlacementScenario.addressesOf(DrivenNode.ID),
+            ClusterMember.Role.REMOVED);
+    hearWitness(FOUNDING.with(new Topology(1, List.of(removed), List.of())));
+
+    assertThat(node.status().chart()).isEqualTo(FOUNDING);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.OLD);
+  }
+
+  /** B334. */
+  @Test
+  void aNodeWhoseTopologyNamesNoWitnessTellsAnEmptyOneOfThatInItsFolder() {
+    var bare = new Topology(FOUNDING.epoch(), FOUNDING.members(), FOUNDING.groups());
+    node.restartOn(NodeAgent.foundingRows(bare, DrivenNode.ID));
+    node.receive(new DirectoryProtocol.TopologyQuery(0, Topology.NONE.epoch()));
+
+    var told = node.sent(DirectoryProtocol.TopologyReply.class).getLast();
+    node.restartOn(Map.of());
+    node.receive(told);
+    assertThat(node.status().chart().witness()).isEqualTo(WITNESS);
   }
 
   /** The new mark is not behind, so after the crash only the disk knows that it was. */

@@ -214,6 +214,22 @@ class BootstrapTest {
     }
   }
 
+  /** B297 and B318. */
+  @Test
+  void aFoundingRefusesRemovedNodesButNotAnEmptyVolumeForTheLog() throws Exception {
+    int port = Ports.freeFor(2);
+    var members = List.of(Ports.member(0, port, false), Ports.member(1, port, false).asRemoved());
+    try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
+      nodes.foundWith("none", 0).isRefused("delete the removed entries");
+
+      nodes.describe(new ClusterConfig("books", 1, members.subList(0, 1), null));
+      Files.createDirectories(nodes.data(0).resolve("log/lost+found"));
+      nodes.found(0);
+      nodes.restartAll();
+      assertThat(nodes.call(0, "SET", "key", "saved")).isEqualTo(new Reply.Status("OK"));
+    }
+  }
+
   /** Node 1 joins when only the founder is there, so its description lists just the two. */
   @Test
   void aSecondFoundingNeitherReplacesAGrownClusterNorStopsItsMembers() throws Exception {

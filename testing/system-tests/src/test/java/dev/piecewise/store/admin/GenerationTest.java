@@ -11,6 +11,7 @@ import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.server.generation.Generation;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
@@ -230,6 +231,32 @@ class GenerationTest {
           node -> assertThat(cluster.data(node).resolve("log.abandoned-1")).doesNotExist());
       assertAllRead(cluster, 2);
     }
+  }
+
+  /** B241. */
+  @Test
+  void survivorsThatRestartAsTheirGenerationBeginsKeepTheirLogs() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, STILL)) {
+      List<Integer> survivors = List.of(0, 1);
+      write(cluster, 0);
+      cluster.killAll();
+      survivors.forEach(cluster::start);
+      cluster.await("both are current", _ -> areCurrent(survivors));
+      long id = Generation.idAfter(0, 1);
+      prepare(cluster, id, survivors);
+      cluster.killAll();
+      assertThat(witnessIn(dir.resolve("witness")).begin(id)).isTrue();
+      survivors.forEach(cluster::start);
+      cluster.await("both are current again", _ -> areCurrent(survivors));
+
+      assertThat(recover(cluster, "--lost", 2).out()).doesNotContain("may be lost");
+      assertAllRead(cluster, 0);
+    }
+  }
+
+  private boolean areCurrent(List<Integer> nodes) {
+    return reports().stream().filter(it -> it.disk().verdict() == DiskVerdict.CURRENT).count()
+        == nodes.size();
   }
 
   @Test

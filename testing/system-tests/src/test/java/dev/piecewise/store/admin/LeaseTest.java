@@ -88,6 +88,8 @@ class LeaseTest {
                   it.ownerOf(0).diagnosis() != null
                       && MAJORITY.equals(
                           it.ownerOf(0).diagnosis().causes().get(ReplicaCondition.NO_LEASE)));
+      assertThat(status.ownerOf(0).state()).isEqualTo(Status.Health.UNAVAILABLE);
+      cluster.await("it is not ready", _ -> cluster.log(0).contains("it has no lease"));
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`").doesNotContain("loss");
       assertNeverAnswers(cluster.connect(0), "k");
 

@@ -71,7 +71,8 @@ public final class Witness {
    * What the witness held at some moment after the request. The store reads the starts before the
    * record, so that it misses none which a later record has replaced.
    *
-   * @param latest empty if the location is claimed and no record was ever written to it
+   * @param latest empty if the location is claimed and no record was ever written to it, or none
+   *     since a recovery that the node has survived
    * @param starts those of the client's node
    */
   public record Contents(String location, Optional<WitnessRecord> latest, List<DiskMark> starts)

@@ -45,6 +45,7 @@ public record GenerationAdmin(
       return on(words.get(1), folder -> positionOf(words.get(1), folder));
     } else if (step.equals("PREPARE") && words.size() == 4) {
       generation.prepare(idIn(words.get(1)), Long.parseLong(words.get(2)), idIn(words.get(3)));
+      carryMarkInto(idIn(words.get(3)));
     } else if (step.equals("RECORD") && words.size() == 4) {
       long seen = Long.parseLong(words.get(2));
       long id = idIn(words.get(3));
@@ -61,6 +62,24 @@ public record GenerationAdmin(
           "GENERATION takes STATE, WITNESS, PREPARE, RECORD or ENTER");
     }
     return new GenerationReport(generation.state(), poller.location(), generation.hasMoved());
+  }
+
+  /** A new generation has no record until its directory serves, and a survivor may restart. */
+  private void carryMarkInto(long id) {
+    if (!isPending(id)
+        || lease.isReplaced()
+        || lease.ownMark().isEmpty()
+        || poller.location().equals(Witness.NONE)) {
+      return;
+    }
+    try {
+      var _ =
+          on(
+              poller.location(),
+              it -> it.carry(lease.ownMark().orElseThrow(), generation.ofWitness(), id));
+    } catch (IllegalArgumentException _) {
+      // The witness may be what is lost. After a restart, this disk is then taken for an old one.
+    }
   }
 
   private boolean isPending(long id) {

@@ -4,6 +4,7 @@ import dev.piecewise.store.contracts.placement.DiskMark;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,9 +40,9 @@ public final class NodeLease {
   /** When the peers were last asked. */
   private long askedMillis = NEVER;
 
-  /** The serial of this process's start, once it has one. */
-  private long ownSerial = Long.MAX_VALUE;
+  private volatile Optional<DiskMark> ownMark = Optional.empty();
 
+  private long latestGeneration;
   private long latestSerial;
   private volatile boolean isReplaced;
   private volatile long renewedMillis = NEVER;
@@ -73,14 +74,26 @@ public final class NodeLease {
 
   /** This process is about to put a mark on record. */
   public synchronized void onOwnMark(DiskMark mark) {
-    ownSerial = mark.serial();
-    isReplaced = latestSerial > ownSerial;
+    ownMark = Optional.of(mark);
+    isReplaced = latestSerial > mark.serial();
   }
 
-  /** The witness has a start of this node with that serial. */
-  public synchronized void onStartOnRecord(long serial) {
-    latestSerial = Math.max(latestSerial, serial);
-    isReplaced = latestSerial > ownSerial;
+  /** The last of those. There is none until the node's disk and topology have been confirmed. */
+  Optional<DiskMark> ownMark() {
+    return ownMark;
+  }
+
+  /**
+   * The witness has a start of this node with that serial. A later generation voids it: that may be
+   * a recovered copy's, whose original runs on.
+   */
+  public synchronized void onStartOnRecord(long generation, long serial) {
+    if (generation < latestGeneration) {
+      return;
+    }
+    latestSerial = generation > latestGeneration ? serial : Math.max(latestSerial, serial);
+    latestGeneration = generation;
+    isReplaced = ownMark.isPresent() && latestSerial > ownMark.get().serial();
   }
 
   /** The node has acted on all that a read of the present witness has shown. */

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Reads what the witness has against a running node: a later generation, or a later start. */
 public final class WitnessPoller {
@@ -23,7 +23,7 @@ public final class WitnessPoller {
   private final WitnessAccess access;
   private final WitnessForwarding forwarding;
   private final LongConsumer onGeneration;
-  private final Consumer<DiskMark> onMark;
+  private final ObjLongConsumer<DiskMark> onMark;
 
   /** By location. */
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
@@ -35,14 +35,14 @@ public final class WitnessPoller {
    *
    * @param access one of its own, so that no read waits behind a write
    * @param onGeneration is given each generation that is read
-   * @param onMark is given the marks of all nodes
+   * @param onMark is given the marks of all nodes, with their generation
    */
   public WitnessPoller(
       WitnessAccess access,
       WitnessForwarding forwarding,
       String location,
       LongConsumer onGeneration,
-      Consumer<DiskMark> onMark) {
+      ObjLongConsumer<DiskMark> onMark) {
     this.access = access;
     this.forwarding = forwarding;
     this.location = location;
@@ -86,7 +86,7 @@ public final class WitnessPoller {
   private Sighting sight(String witness, WitnessFolder folder, boolean wasAway) throws IOException {
     WitnessFile.Name name = folder.latestName();
     onGeneration.accept(name.generation());
-    folder.starts(name.generation()).forEach(onMark);
+    folder.starts(name.generation()).forEach(mark -> onMark.accept(mark, name.generation()));
     Sighting before = sightings.get(witness);
     boolean isSame = before != null && before.name().equals(name);
     if (isSame && before.opened()) {
@@ -94,7 +94,7 @@ public final class WitnessPoller {
     }
     boolean opens = isSame || wasAway || before == null;
     Optional<WitnessRecord> record = opens ? forwarding.recordIn(folder) : Optional.empty();
-    record.ifPresent(it -> it.marks().forEach(onMark));
+    record.ifPresent(it -> it.marks().forEach(mark -> onMark.accept(mark, name.generation())));
     var now = new Sighting(name, opens, record.flatMap(it -> it.successorOf(witness)));
     sightings.put(witness, now);
     return now;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** All that is measured in one life of a node. Any thread may read it, and none has to wait. */
 public final class Monitor implements NodeObserver {
@@ -26,6 +27,7 @@ public final class Monitor implements NodeObserver {
   private final Map<String, RequestTracker> trackers = new ConcurrentHashMap<>();
 
   private volatile boolean stopped;
+  private volatile BooleanSupplier lacksLease = () -> false;
   private volatile Readiness readiness = Readiness.STARTING;
   private volatile Optional<NodeSample> sample = Optional.empty();
 
@@ -98,7 +100,16 @@ public final class Monitor implements NodeObserver {
   }
 
   public Readiness readiness() {
-    return stopped ? Readiness.STOPPED : readiness;
+    if (stopped) {
+      return Readiness.STOPPED;
+    }
+    Readiness found = readiness;
+    return found == Readiness.READY && lacksLease.getAsBoolean() ? Readiness.NO_LEASE : found;
+  }
+
+  /** The node is not ready while this holds. */
+  public void watchLease(BooleanSupplier isLacking) {
+    lacksLease = isLacking;
   }
 
   /** Why requests are to be refused without being tried, if they are. */

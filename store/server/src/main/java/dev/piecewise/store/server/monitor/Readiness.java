@@ -7,6 +7,7 @@ public enum Readiness {
   READY("this node is ready"),
   CUT_OFF("this node cannot serve: no other node answers it"),
   NO_LEADER("this node cannot serve: it reaches no shard's leader"),
+  NO_LEASE("this node cannot serve: it has no lease, and status says why"),
   STOPPED("this node is stopping");
 
   private final String text;

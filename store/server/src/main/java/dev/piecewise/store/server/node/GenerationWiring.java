@@ -60,9 +60,9 @@ final class GenerationWiring implements AutoCloseable {
             forwarding,
             WitnessLocation.storedIn(folder),
             generation::learn,
-            mark -> {
+            (mark, itsGeneration) -> {
               if (mark.node() == node.id()) {
-                lease.onStartOnRecord(mark.serial());
+                lease.onStartOnRecord(itsGeneration, mark.serial());
               }
             });
     var peers = new LeaseRenewer.Peers(generation::possibleSurvivors, node::roundTrip);

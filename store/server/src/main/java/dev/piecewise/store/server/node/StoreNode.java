@@ -299,6 +299,7 @@ public final class StoreNode implements AutoCloseable {
     }
     node.start(nodeWiring.machines());
     generations.keepLease();
+    monitor.watchLease(() -> !generations.holdsLease() && generations.mayServe());
     // Its replicas catch up meanwhile.
     JitWarmup.runIfItWasBusy(folder);
     if (JitWarmup.wasBusy(folder)) {
@@ -507,9 +508,10 @@ public final class StoreNode implements AutoCloseable {
     if (!Files.exists(folder)) {
       return;
     }
+    List<String> harmless = List.of("log", "table", "lost+found", BulkLoader.SCRATCH);
     try (var entries = Files.list(folder)) {
-      if (entries.anyMatch(
-          entry -> !entry.endsWith("lost+found") && !entry.endsWith(BulkLoader.SCRATCH))) {
+      if (Node.hasStores(folder)
+          || entries.anyMatch(entry -> harmless.stream().noneMatch(entry::endsWith))) {
         throw new StartRefused(
             folder + " is not empty: erase it first, but only if its cluster has never served.");
       }

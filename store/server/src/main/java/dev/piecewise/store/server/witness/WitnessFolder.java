@@ -33,6 +33,9 @@ import java.util.stream.Stream;
  * @param founding the id of the cluster's founding
  */
 public record WitnessFolder(Path path, String founding) {
+  /** The payload of a reservation with which a generation follows another in the same folder. */
+  static final Bytes BY_A_RECOVERY = Bytes.of("recovery");
+
   private static final String DRAFT = ".draft";
   private static final int MOST_LISTINGS = 8;
   private static final long MOST_BYTES = 256 << 20;
@@ -88,12 +91,21 @@ public record WitnessFolder(Path path, String founding) {
     if (!isClaimed()) {
       reserve(generation);
     } else if (latestName().generation() < generation) {
-      put(new WitnessFile(firstOf(generation), Kind.RESERVED, Bytes.EMPTY));
+      put(new WitnessFile(firstOf(generation), Kind.RESERVED, BY_A_RECOVERY));
     }
     Name latest = latestName();
     prune(latest);
     new WitnessStarts(this, latest.generation()).deleteEarlier();
     return latest.generation() == generation;
+  }
+
+  /** Records a survivor's mark for the next generation. False if this is not the present one's. */
+  public boolean carry(DiskMark mark, long present, long next) throws IOException {
+    if (latestName().generation() != present) {
+      return false;
+    }
+    new WitnessStarts(this, next).add(mark);
+    return true;
   }
 
   /** Of two claims at once, at least one sees the other's file, and withdraws. */

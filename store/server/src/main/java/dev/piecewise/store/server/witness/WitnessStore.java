@@ -75,7 +75,11 @@ public final class WitnessStore implements Machine<Witness.Request> {
       case Witness.Read(String location, var client) -> {
         List<DiskMark> own =
             starts.list().stream().filter(mark -> mark.node() == client.node()).toList();
-        yield new Witness.Contents(location, recordIn(folder.latest(), generation, folder), own);
+        WitnessFile latest = folder.latest();
+        // A survivor had the recovery's topology, and no later one has been committed.
+        boolean isSurvivor = !own.isEmpty() && latest.payload().equals(WitnessFolder.BY_A_RECOVERY);
+        yield new Witness.Contents(
+            location, isSurvivor ? Optional.empty() : recordIn(latest, generation, folder), own);
       }
       case Witness.RecordStart(String location, DiskMark mark, _) -> {
         starts.add(mark);

@@ -56,7 +56,11 @@ class WitnessPollerTest {
     lease = new NodeLease(clock);
     poller =
         new WitnessPoller(
-            access, FORWARDING, "witness", read::set, mark -> lease.onStartOnRecord(mark.serial()));
+            access,
+            FORWARDING,
+            "witness",
+            read::set,
+            (mark, generation) -> lease.onStartOnRecord(generation, mark.serial()));
     var peers =
         new LeaseRenewer.Peers(
             () -> List.of(1, 2),
