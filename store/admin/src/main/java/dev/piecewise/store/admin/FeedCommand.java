@@ -103,14 +103,16 @@ public final class FeedCommand implements Callable<Integer> {
     } catch (InterruptedException _) {
       throw new Exit(Exit.FAILED, "the feed was interrupted.");
     }
-    if (lines == 0 && after == null) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "The feed is on, and has no transaction yet. It has none from before it was turned"
-                  + " on. Go on with --after "
-                  + protocol.cursor().orElseThrow().text(config.identity()));
-    }
+    // The logs also grow by what makes no line, such as declines, and the last cursor would age.
+    spec.commandLine()
+        .getErr()
+        .println(
+            (lines == 0 && after == null
+                    ? "The feed is on, and has no transaction yet. It has none from before it was"
+                        + " turned on. "
+                    : "")
+                + "Go on with --after "
+                + protocol.cursor().orElseThrow().text(config.identity()));
     return Exit.HELD;
   }
 

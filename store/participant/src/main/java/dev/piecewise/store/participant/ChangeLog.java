@@ -166,6 +166,7 @@ final class ChangeLog {
     }
     long limit = feed.lapsesAtBytes();
     feed = feed.renewed(ticks, byReader, loggedBytes);
+    // So the first read after each tick is logged, before it is answered.
     if (byReader && feed.lapsesAtBytes() != limit) {
       logHead();
     }
@@ -262,7 +263,7 @@ final class ChangeLog {
   }
 
   private void ageFeed(Context context) {
-    feed = feed.older();
+    feed = feed.older(loggedBytes);
     if (feed.hasLapsed(loggedBytes)) {
       context.mark("ended an idle feed");
       feed = null;

@@ -1,19 +1,22 @@
 package dev.piecewise.store.participant;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Which batches a {@link ChangeLog} keeps for the feed. It knows no reader, so none can make it
- * keep more. The log is cut into segments, by age or by size, and the oldest goes as a new one
- * begins.
+ * keep more. The log is cut into segments, by age or by size, and the oldest goes once the later ones
+ * span the whole time, or all of the bytes.
  *
  * @param ticks how long a batch is kept, and how long the feed lasts without a read
  * @param keptAfter the batches up to this one are not needed
- * @param segments for each, the sequence before its first batch
+ * @param segments for each, the sequence before its first batch. That is there twice if the segment
+ *     before it was ended by its size, and not by its age
  * @param segmentTicks the age of the last
  * @param segmentFromBytes the log's {@code loggedBytes} when that began
- * @param lapsesAtBytes the {@code loggedBytes} at which it ends, unless it has been read by then
+ * @param lapsesAtBytes the {@code loggedBytes} at which it ends, unless it has been read by then.
+ *     While a reader keeps it on, {@link #JUST_READ} less the ticks since the last read
  */
 public record FeedRetention(
     int ticks,
@@ -28,6 +31,7 @@ public record FeedRetention(
 
   private static final long SEGMENT_BYTES = 1L << 30;
   private static final long UNREAD_BYTES = 16L << 20;
+  private static final long JUST_READ = Long.MAX_VALUE;
 
   public FeedRetention {
     segments = List.copyOf(segments);
@@ -41,7 +45,7 @@ public record FeedRetention(
    * A backup only gives a reader the chance to come, so that backups alone cost next to nothing.
    */
   FeedRetention renewed(int forTicks, boolean byReader, long loggedBytes) {
-    long limit = byReader ? Long.MAX_VALUE : Math.max(lapsesAtBytes, loggedBytes + UNREAD_BYTES);
+    long limit = byReader ? JUST_READ : Math.max(lapsesAtBytes, loggedBytes + UNREAD_BYTES);
     return new FeedRetention(
         forTicks, 0, keptAfter, segments, segmentTicks, segmentFromBytes, limit);
   }
@@ -52,7 +56,12 @@ public record FeedRetention(
         ticks, idleTicks, sequence, List.of(sequence), 0, loggedBytes, lapsesAtBytes);
   }
 
-  FeedRetention older() {
+  FeedRetention older(long loggedBytes) {
+    long unreadTicks = JUST_READ - lapsesAtBytes;
+    long limit =
+        unreadTicks < ticks
+            ? lapsesAtBytes - 1
+            : Math.min(lapsesAtBytes, loggedBytes + UNREAD_BYTES);
     return new FeedRetention(
         ticks,
         idleTicks + 1,
@@ -60,7 +69,7 @@ public record FeedRetention(
         segments,
         Math.min(segmentTicks, ticks) + 1,
         segmentFromBytes,
-        lapsesAtBytes);
+        limit);
   }
 
   boolean hasLapsed(long loggedBytes) {
@@ -77,16 +86,31 @@ public record FeedRetention(
   FeedRetention withSegment(long after, long loggedBytes) {
     var next = new ArrayList<>(segments);
     next.add(after);
-    boolean drops = next.size() > WHOLE_SEGMENTS + 1;
-    if (drops) {
-      next.removeFirst();
+    if (!segments.isEmpty() && loggedBytes - segmentFromBytes >= SEGMENT_BYTES) {
+      next.add(after);
     }
+    long first = startOfLast(WHOLE_SEGMENTS, next);
+    boolean drops = next.removeIf(start -> start < first);
     return new FeedRetention(
-        ticks, idleTicks, drops ? next.getFirst() : keptAfter, next, 0, loggedBytes, lapsesAtBytes);
+        ticks, idleTicks, drops ? first : keptAfter, next, 0, loggedBytes, lapsesAtBytes);
   }
 
   /** Where a new reader begins: not in the segment that is about to go. */
   long oldest() {
-    return segments.get(segments.size() > WHOLE_SEGMENTS ? 1 : 0);
+    return startOfLast(WHOLE_SEGMENTS - 1, segments);
+  }
+
+  /** The latest start since which so many segments have ended by age, or so many by size. */
+  private static long startOfLast(int count, List<Long> segments) {
+    List<Long> starts = segments.stream().distinct().toList();
+    int index = starts.size() - 1;
+    for (int byAge = 0, bySize = 0; index > 0 && Math.max(byAge, bySize) < count; index--) {
+      if (Collections.frequency(segments, starts.get(index)) > 1) {
+        bySize++;
+      } else {
+        byAge++;
+      }
+    }
+    return starts.get(index);
   }
 }

@@ -149,6 +149,8 @@ final class Keyspace {
     ShardRow.KeyCount before = count;
     CachedRow row = rowCache.inUse(RowKeys.id(id));
     var known = Optional.ofNullable((ShardRow.OutcomeRecord) row.get());
+    // Each replica keeps the operator's list until it has led, so most marks are repeats.
+    boolean isNews = known.isEmpty() || !known.get().outcome().isUncertain();
     write(
         row,
         new ShardRow.OutcomeRecord(
@@ -159,7 +161,9 @@ final class Keyspace {
             !TransactionIds.isDated(id)));
     logCountUnless(before);
     writePipeline.keepReadsBehind();
-    writePipeline.changeLog().endSubscriptions();
+    if (isNews) {
+      writePipeline.changeLog().endSubscriptions();
+    }
   }
 
   /** Adds an undated id's outcome that the first release wrote to the count. */

@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.Reconciliation;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
@@ -103,6 +105,70 @@ class ChangeLogTest {
             .toList();
     assertThat(batches.stream().mapToInt(it -> it.batch().commits().size()).sum()).isEqualTo(6);
     assertThat(batches.stream().map(ShardRow::approximateBytes)).allMatch(bytes -> bytes < 8 << 20);
+  }
+
+  @Test
+  void theNextLeaderKnowsOfTheLastRead() {
+    long cursor = backUp();
+    readAfter(cursor);
+    passTicks(TICKS * 3 / 4);
+    readAfter(cursor);
+
+    table.beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
+    passTicks(TICKS * 3 / 4);
+
+    assertThat(readAfter(cursor)).isInstanceOf(Backup.FeedChanges.class);
+  }
+
+  @Test
+  void backupsDoNotKeepOnAFeedWhoseReaderHasGone() {
+    readAfter(backUp());
+    for (int count = 0; count < 3; count++) {
+      passTicks(TICKS / 2);
+      backUp();
+    }
+
+    for (int count = 0; count < 17; count++) {
+      store.run(new Op.Set(KEY, Bytes.wrap(new byte[1 << 20])));
+    }
+    passTicks(2);
+
+    assertThat(store.simulation.marked("ended an idle feed")).isOne();
+  }
+
+  @Test
+  void anIdThatIsMarkedUncertainEndsTheFeedOnlyTheFirstTime() {
+    for (Class<?> answer : List.of(Backup.NotSubscribed.class, Backup.FeedChanges.class)) {
+      long cursor = backUp();
+      store.simulation.contextOf(READER).send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEY)));
+      passTicks(1);
+
+      assertThat(readAfter(cursor)).isInstanceOf(answer);
+    }
+  }
+
+  @Test
+  void aBatchGoesOnlyOnceItIsPastTheTimeOrTheBytes() {
+    var random = new Random(1);
+    var bytesAtTick = new ArrayList<>(List.of(0L));
+    FeedRetention feed = FeedRetention.after(0).renewed(TICKS, true, 0).withSegment(0, 0);
+    // A batch for each tick, with that tick's number.
+    for (int tick = 1; tick < 10_000; tick++) {
+      long bytes = bytesAtTick.getLast() + (random.nextInt(30) == 0 ? 1L << 30 : 1);
+      bytesAtTick.add(bytes);
+      feed = feed.renewed(TICKS, true, bytes).older(bytes);
+      feed = feed.needsSegment(bytes) ? feed.withSegment(tick, bytes) : feed;
+
+      long age = tick - feed.keptAfter();
+      long kept = bytes - bytesAtTick.get((int) feed.keptAfter());
+      assertThat(feed.keptAfter() == 0 || age >= TICKS || kept >= 4L << 30).isTrue();
+      assertThat(kept).isLessThan(5L << 30);
+      assertThat(age).isLessThanOrEqualTo(2 * TICKS);
+    }
+  }
+
+  private void passTicks(int ticks) {
+    store.simulation.runFor(Backup.LEASE_TICK.multipliedBy(ticks));
   }
 
   private long backUp() {

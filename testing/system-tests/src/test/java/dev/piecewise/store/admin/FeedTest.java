@@ -128,6 +128,19 @@ class FeedTest {
   }
 
   @Test
+  void aReadThatFindsOnlyDeclinesGivesANewerCursor() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("live"), 1, 1);
+        var client = clientOf(cluster)) {
+      String cursor = cluster.run("feed").succeeds().err().split("--after ", -1)[1].strip();
+      call(client, "TXN poor ADDMIN alice -30 0");
+
+      assertThat(cluster.run("feed", "--after", cursor).succeeds().err())
+          .startsWith("Go on with --after c")
+          .doesNotContain(cursor);
+    }
+  }
+
+  @Test
   void aBackupAloneLogsLittleAndAReaderMore() throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("live"), 1, 1);
         var client = clientOf(cluster)) {
