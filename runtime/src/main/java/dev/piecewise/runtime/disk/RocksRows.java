@@ -318,6 +318,8 @@ final class RocksRows {
       }
       if (writeBuffer.ranges().stream().anyMatch(RocksRows::coversEverything)) {
         shared.reclaimer.erased(family);
+      } else {
+        writeBuffer.ranges().forEach(it -> shared.reclaimer.deleted(family, it.from(), it.to()));
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure(e);

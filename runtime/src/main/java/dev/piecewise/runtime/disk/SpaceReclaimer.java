@@ -1,5 +1,8 @@
 package dev.piecewise.runtime.disk;
 
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Range;
+import java.util.List;
 import dev.piecewise.machine.Bytes;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -17,12 +20,14 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 
 /**
- * Compacts erased disks, and ranges whose tombstones make scans slow. RocksDB does so only as later
+ * Compacts erased disks, large deleted ranges, and ranges whose tombstones make scans slow. RocksDB does so only as later
  * writes drive it, and these may get none.
  */
 final class SpaceReclaimer implements AutoCloseable {
   /** Other compactions may be ahead, and a scan that waits holds up its whole table. */
   private static final long LONGEST_WAIT_MILLIS = 1_000;
+
+  private static final long LARGE_RANGE_BYTES = 16 << 20;
 
   /** A scan of a range, which came as far as the row {@code reached}, and looked on from there. */
   record Scanned(ColumnFamilyHandle family, Bytes from, Bytes reached, Bytes to) {}
@@ -54,6 +59,23 @@ final class SpaceReclaimer implements AutoCloseable {
 
   void erased(ColumnFamilyHandle family) {
     due.add(() -> database.compactRange(family, null, null, options));
+  }
+
+  void deleted(ColumnFamilyHandle family, Bytes from, Bytes to) {
+    due.add(
+        () -> {
+          if (bytesWithin(family, from, to) >= LARGE_RANGE_BYTES) {
+            database.compactRange(family, from.unwrap(), to.unwrap(), options);
+          }
+        });
+  }
+
+  private long bytesWithin(ColumnFamilyHandle family, Bytes from, Bytes to) {
+    try (var start = new Slice(from.unwrap());
+        var limit = new Slice(to.unwrap())) {
+      return database.getApproximateSizes(
+              family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
+    }
   }
 
   /** How many tombstones the scans of this thread have passed over so far. */

@@ -79,6 +79,24 @@ class SpaceReclaimerTest {
     }
   }
 
+  @Test
+  void aLargeDeletedRangeGivesItsSpaceBack() throws Exception {
+    try (DiskStore store = openWithLargeBuffers()) {
+      Disk disk = fill(store.disk("feed", _ -> {}), 3_000);
+      store.awaitSync();
+
+      disk.write(List.of(new Disk.DeleteRange(Bytes.ofLong(10), Bytes.ofLong(2_990))));
+      store.awaitSync();
+
+      Instant deadline = Instant.now().plusSeconds(60);
+      while (bytesInTables() > 60L * ROW_BYTES && Instant.now().isBefore(deadline)) {
+        Thread.sleep(10);
+      }
+      assertThat(bytesInTables()).isLessThan(60L * ROW_BYTES);
+      assertThat(disk.scan(Bytes.EMPTY, BEYOND_EVERY_KEY, 100)).hasSize(20);
+    }
+  }
+
   /** So that no compaction begins by itself. */
   private DiskStore openWithLargeBuffers() throws IOException {
     return new RocksStore(
