@@ -25,6 +25,9 @@ import java.util.TreeMap;
  * comes with every guess before it right. {@link Renames} read their keys first.
  */
 final class ExecJob implements ConnectionJob {
+  /** Each wrong guess costs a whole attempt, so after this many the keys are read. */
+  private static final int WRONG_GUESSES_BEFORE_READING = 4;
+
   private final List<Op> watched;
   private final List<Call> calls;
   private final Renames renames;
@@ -39,6 +42,7 @@ final class ExecJob implements ConnectionJob {
   private boolean alone;
 
   private long guessesLeft;
+  private int wrongGuesses;
   private boolean goesOn;
 
   ExecJob(List<Op> watched, List<Call> queued, int spareGuesses) {
@@ -67,6 +71,9 @@ final class ExecJob implements ConnectionJob {
 
   @Override
   public Command request() {
+    if (mustReadObstacles()) {
+      return new Command.Run(Obstacles.readsFor(calls));
+    }
     if (renames.mustRead()) {
       return new Command.Run(renames.reads());
     }
@@ -85,6 +92,7 @@ final class ExecJob implements ConnectionJob {
 
   private List<RespReply> answer(CommandResult commandResult) {
     return switch (commandResult) {
+      case CommandResult.Committed(List<OpResult> results) when mustReadObstacles() -> guessAll(results);
       case CommandResult.Committed(List<OpResult> results) when renames.mustRead() ->
           learn(results);
       case CommandResult.Committed _ when failing.isPresent() -> abort(failing.get());
@@ -103,6 +111,17 @@ final class ExecJob implements ConnectionJob {
   @Override
   public boolean goesOn() {
     return goesOn;
+  }
+
+  private boolean mustReadObstacles() {
+    return wrongGuesses == WRONG_GUESSES_BEFORE_READING;
+  }
+
+  private List<RespReply> guessAll(List<OpResult> results) {
+    wrongGuesses = 0;
+    obstacles.clear();
+    obstacles.putAll(Obstacles.foundBy(results, calls));
+    return abortIfTooLarge();
   }
 
   private List<RespReply> learn(List<OpResult> results) {
@@ -177,6 +196,7 @@ final class ExecJob implements ConnectionJob {
       obstacles.remove(position);
     }
     guessesLeft--;
+    wrongGuesses++;
     return abortIfTooLarge();
   }
 }
