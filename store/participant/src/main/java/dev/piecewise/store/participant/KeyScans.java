@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import java.util.Iterator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -73,22 +74,35 @@ final class KeyScans {
    * an attempt is in doubt.
    */
   void add(Shard.Request request) {
-    boolean room = waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE;
     boolean lacksIndex =
         request instanceof Shard.Scan scan
             && scan.prefix().isPresent()
             && !keyspace.count().indexed();
-    if (room
-        && !lacksIndex
-        && waiting.stream().noneMatch(earlier -> earlier.request.equals(request))) {
-      waiting.add(new Waiting(request, new ArrayDeque<>(preparedTransactions.undecided())));
+    if (!lacksIndex
+        && waiting.stream().noneMatch(earlier -> earlier.request.equals(request))
+        && makeRoom()) {
+      waiting.add(new Waiting(request, new ArrayDeque<>(preparedTransactions.awaitedBy(request))));
     }
   }
 
-  /** Starts those that need wait no longer. None is ready before an earlier one. */
+  /** Those that wait for an attempt in doubt must not keep the others out. */
+  private boolean makeRoom() {
+    return waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE
+        || waiting.reversed().stream().filter(it -> !isReady(it)).findFirst().map(waiting::remove).orElse(false);
+  }
+
+  /** Starts those that need wait no longer. */
   void advance(Context context) {
-    while (scanning == null && !waiting.isEmpty() && isReady(waiting.getFirst())) {
-      Shard.Request request = waiting.removeFirst().request;
+    if (waiting.isEmpty()) {
+      return;
+    }
+    for (Iterator<Waiting> surveys = waiting.iterator(); scanning == null && surveys.hasNext(); ) {
+      Waiting survey = surveys.next();
+      if (!isReady(survey)) {
+        continue;
+      }
+      surveys.remove();
+      Shard.Request request = survey.request;
       if (request instanceof Shard.Scan scan) {
         if (isStillOwned(scan)) {
           ask(new Page(scan, Math.clamp(scan.limit(), 1, pageRows)), context);

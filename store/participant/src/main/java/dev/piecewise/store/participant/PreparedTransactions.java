@@ -1,5 +1,7 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
@@ -155,6 +157,13 @@ final class PreparedTransactions {
 
   Set<AttemptId> undecided() {
     return holders.keySet();
+  }
+
+  List<AttemptId> awaitedBy(Shard.Request survey) {
+    return holders.values().stream()
+        .filter(holder -> holder.pendingRequest.subtransaction.holdsUp(survey))
+        .map(holder -> holder.pendingRequest.attemptId)
+        .toList();
   }
 
   /** How many of the undecided attempts the peer shards have been asked about, or soon are. */

@@ -38,6 +38,17 @@ public record Subtransaction(Optional<IdClaim> claim, List<Op> ops) {
     return claim.isPresent() || ops.stream().anyMatch(OpEvaluator::mayWrite);
   }
 
+  /** Whether a scan or a count must wait for its decision. A range waits only for its own keys. */
+  public boolean holdsUp(Shard.Request survey) {
+    if (!(survey instanceof Shard.Scan scan) || scan.prefix().isEmpty()) {
+      return true;
+    }
+    Bytes prefix = scan.prefix().get();
+    return ops.stream()
+        .map(Op::key)
+        .anyMatch(key -> key.length() >= prefix.length() && key.slice(0, prefix.length()).equals(prefix));
+  }
+
   /** The same with another receipt in its claim. */
   public Subtransaction withReceipt(List<OpResult> receipt) {
     return new Subtransaction(

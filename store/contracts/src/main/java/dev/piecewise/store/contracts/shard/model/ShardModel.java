@@ -585,7 +585,9 @@ public final class ShardModel implements SharedModel<Object> {
       int slot,
       Ref<Shard.Reply> client) {
     if (serves(modelShard, IntStream.of(slot), client)) {
-      modelQueries.add(name, request, client, new ModelScan(held, splitLineage.bygoneSpans()));
+      var awaited = new TreeMap<>(held);
+      awaited.values().removeIf(vote -> !vote.part().holdsUp(request));
+      modelQueries.add(name, request, client, new ModelScan(awaited, splitLineage.bygoneSpans()));
     }
   }
 
