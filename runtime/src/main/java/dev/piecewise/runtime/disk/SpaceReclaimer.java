@@ -1,9 +1,7 @@
 package dev.piecewise.runtime.disk;
 
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Range;
-import java.util.List;
 import dev.piecewise.machine.Bytes;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -13,15 +11,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
 /**
- * Compacts erased disks, large deleted ranges, and ranges whose tombstones make scans slow. RocksDB does so only as later
- * writes drive it, and these may get none.
+ * Compacts erased disks, large deleted ranges, and ranges whose tombstones make scans slow. RocksDB
+ * does so only as later writes drive it, and these may get none.
  */
 final class SpaceReclaimer implements AutoCloseable {
   /** Other compactions may be ahead, and a scan that waits holds up its whole table. */
@@ -73,7 +73,8 @@ final class SpaceReclaimer implements AutoCloseable {
   private long bytesWithin(ColumnFamilyHandle family, Bytes from, Bytes to) {
     try (var start = new Slice(from.unwrap());
         var limit = new Slice(to.unwrap())) {
-      return database.getApproximateSizes(
+      return database
+          .getApproximateSizes(
               family, List.of(new Range(start, limit)), SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }

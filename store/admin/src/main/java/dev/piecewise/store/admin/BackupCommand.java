@@ -92,7 +92,7 @@ public final class BackupCommand implements Callable<Integer> {
     try (var _ = new InterruptOnShutdown();
         var writer = occupy();
         var _ = new Progress(spec.commandLine().getErr(), () -> Optional.of(news.get()));
-        var router = new BackupRouter(cluster, secret, rate)) {
+        var router = new BackupRouter(target, cluster, secret, rate)) {
       print(copy(cluster.atlas().config(), router, writer));
       return Exit.HELD;
     } catch (UncheckedIOException failure) {

@@ -4,6 +4,8 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.node.Address;
 import dev.piecewise.store.server.node.BackupRelay;
+import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.TlsFiles;
 import dev.piecewise.store.server.node.TopologyReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ final class BackupRouter implements AutoCloseable {
 
   private record Replica(int shard, int node) {}
 
+  private final TargetOptions target;
   private final ClusterSecret secret;
   private final int rowsPerSecond;
   private final Map<Address, BackupConnections> connections = new ConcurrentHashMap<>();
@@ -28,7 +31,9 @@ final class BackupRouter implements AutoCloseable {
   private final Semaphore surveying = new Semaphore(1);
   private volatile ClusterSnapshot cluster;
 
-  BackupRouter(ClusterSnapshot cluster, ClusterSecret secret, int rowsPerSecond) {
+  BackupRouter(
+      TargetOptions target, ClusterSnapshot cluster, ClusterSecret secret, int rowsPerSecond) {
+    this.target = target;
     this.cluster = cluster;
     this.secret = secret;
     this.rowsPerSecond = rowsPerSecond;
@@ -112,7 +117,7 @@ final class BackupRouter implements AutoCloseable {
 
   private void survey() {
     try {
-      ClusterSnapshot latest = ClusterSnapshot.of(cluster.config());
+      ClusterSnapshot latest = ClusterSnapshot.of(latestConfig());
       if (!latest.reports().isEmpty() && latest.atlas().epoch() >= cluster.atlas().epoch()) {
         cluster = latest;
       }
@@ -121,6 +126,18 @@ final class BackupRouter implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       surveying.release();
+    }
+  }
+
+  /** Addresses and authorities may change while a feed runs, so it looks as a new one would. */
+  private ClusterConfig latestConfig() {
+    ClusterConfig known = cluster.config();
+    try {
+      Optional.ofNullable(known.connectivity().tls()).ifPresent(TlsFiles::reloadForClient);
+      ClusterConfig latest = target.config();
+      return latest.identity().equals(known.identity()) ? latest : known;
+    } catch (Exit | IllegalArgumentException _) {
+      return known;
     }
   }
 

@@ -87,7 +87,7 @@ public final class FeedCommand implements Callable<Integer> {
             !follow,
             Backup.ticksIn(config.retention()),
             Backup.MOST_BYTES);
-    try (var router = new BackupRouter(cluster, secret, Integer.MAX_VALUE);
+    try (var router = new BackupRouter(target, cluster, secret, Integer.MAX_VALUE);
         var out = new FeedWriter(config.identity())) {
       read(protocol, router, out);
     } catch (CursorExpired expired) {

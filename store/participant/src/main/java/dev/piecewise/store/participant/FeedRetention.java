@@ -1,13 +1,13 @@
 package dev.piecewise.store.participant;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * Which batches a {@link ChangeLog} keeps for the feed. It knows no reader, so none can make it
- * keep more. The log is cut into segments, by age or by size, and the oldest goes once the later ones
- * span the whole time, or all of the bytes.
+ * keep more. The log is cut into segments, by age or by size, and the oldest goes once the later
+ * ones span the whole time, or all of the bytes.
  *
  * @param ticks how long a batch is kept, and how long the feed lasts without a read
  * @param keptAfter the batches up to this one are not needed

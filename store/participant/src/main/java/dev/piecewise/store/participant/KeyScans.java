@@ -1,6 +1,5 @@
 package dev.piecewise.store.participant;
 
-import java.util.Iterator;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
@@ -13,6 +12,7 @@ import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -88,7 +88,11 @@ final class KeyScans {
   /** Those that wait for an attempt in doubt must not keep the others out. */
   private boolean makeRoom() {
     return waiting.size() + (scanning == null ? 0 : 1) < MOST_AT_ONCE
-        || waiting.reversed().stream().filter(it -> !isReady(it)).findFirst().map(waiting::remove).orElse(false);
+        || waiting.reversed().stream()
+            .filter(it -> !isReady(it))
+            .findFirst()
+            .map(waiting::remove)
+            .orElse(false);
   }
 
   /** Starts those that need wait no longer. */

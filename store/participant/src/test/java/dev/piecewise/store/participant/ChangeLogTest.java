@@ -1,7 +1,5 @@
 package dev.piecewise.store.participant;
 
-import dev.piecewise.store.contracts.shard.Reconciliation;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.machine.Bytes;
@@ -10,6 +8,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,7 +140,10 @@ class ChangeLogTest {
   void anIdThatIsMarkedUncertainEndsTheFeedOnlyTheFirstTime() {
     for (Class<?> answer : List.of(Backup.NotSubscribed.class, Backup.FeedChanges.class)) {
       long cursor = backUp();
-      store.simulation.contextOf(READER).send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEY)));
+      store
+          .simulation
+          .contextOf(READER)
+          .send(Reconciliation.at(0, 0), new Reconciliation.MarkUncertain(List.of(KEY)));
       passTicks(1);
 
       assertThat(readAfter(cursor)).isInstanceOf(answer);

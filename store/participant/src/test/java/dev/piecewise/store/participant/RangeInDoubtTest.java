@@ -30,7 +30,12 @@ class RangeInDoubtTest {
     for (int number = 0; number <= 100; number++) {
       Bytes prefix = Bytes.of(number < 100 ? "{b}busy:" : "{b}dormant:");
       var scan =
-          new Shard.Scan(new AttemptId(1, 1, number), KeyRanges.START, 10, SimulatedStore.SELF, Optional.of(prefix));
+          new Shard.Scan(
+              new AttemptId(1, 1, number),
+              KeyRanges.START,
+              10,
+              SimulatedStore.SELF,
+              Optional.of(prefix));
       store.simulation.contextOf(SimulatedStore.SELF).send(Shard.at(0, 0), scan);
     }
     store.simulation.runFor(Duration.ofMillis(50));

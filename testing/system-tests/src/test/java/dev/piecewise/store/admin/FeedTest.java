@@ -19,6 +19,8 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -138,6 +140,38 @@ class FeedTest {
           .startsWith("Go on with --after c")
           .doesNotContain(cursor);
     }
+  }
+
+  @Test
+  void aFollowerFindsItsClusterAtNewAddresses() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("live"), 1, 1)) {
+      cluster.run("feed").succeeds();
+      Process follower = feed("--follow");
+      try {
+        try (var client = clientOf(cluster)) {
+          call(client, "TXN before ADD alice 1");
+        }
+        assertThat(nextLineOf(follower)).contains("before");
+
+        cluster.killAll();
+        int port = Ports.freeFor(1);
+        cluster.run("up", "--port", port).succeeds();
+        var moved = List.of(Ports.member(0, port, false).client().resolve());
+        try (var client = new RetryingClient(moved, 0, TestCluster.PATIENCE)) {
+          call(client, "TXN after ADD alice 1");
+        }
+
+        assertThat(nextLineOf(follower)).contains("after");
+      } finally {
+        follower.destroyForcibly();
+      }
+    }
+  }
+
+  private static String nextLineOf(Process verb) throws Exception {
+    var line = new FutureTask<>(verb.inputReader(UTF_8)::readLine);
+    Thread.startVirtualThread(line);
+    return line.get(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
   }
 
   @Test

@@ -46,7 +46,8 @@ public record Subtransaction(Optional<IdClaim> claim, List<Op> ops) {
     Bytes prefix = scan.prefix().get();
     return ops.stream()
         .map(Op::key)
-        .anyMatch(key -> key.length() >= prefix.length() && key.slice(0, prefix.length()).equals(prefix));
+        .anyMatch(
+            key -> key.length() >= prefix.length() && key.slice(0, prefix.length()).equals(prefix));
   }
 
   /** The same with another receipt in its claim. */

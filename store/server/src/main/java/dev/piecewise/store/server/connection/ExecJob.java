@@ -92,7 +92,8 @@ final class ExecJob implements ConnectionJob {
 
   private List<RespReply> answer(CommandResult commandResult) {
     return switch (commandResult) {
-      case CommandResult.Committed(List<OpResult> results) when mustReadObstacles() -> guessAll(results);
+      case CommandResult.Committed(List<OpResult> results) when mustReadObstacles() ->
+          guessAll(results);
       case CommandResult.Committed(List<OpResult> results) when renames.mustRead() ->
           learn(results);
       case CommandResult.Committed _ when failing.isPresent() -> abort(failing.get());

@@ -33,6 +33,15 @@ public record TlsFiles(String certFile, String keyFile, String caCertFile) {
         this, _ -> Tls.of(Path.of(certFile), Path.of(keyFile), Path.of(caCertFile)));
   }
 
+  /**
+   * For a command that runs while the authorities change.
+   *
+   * @throws IllegalArgumentException if the file is unfit. Then the earlier ones stay
+   */
+  public void reloadForClient() {
+    LOADED.put(new TlsFiles(null, null, caCertFile), Tls.trusting(Path.of(caCertFile)));
+  }
+
   /** An operator need not be able to read a node's key. */
   public Tls forClient() {
     Tls ofThisNode = LOADED.get(this);
