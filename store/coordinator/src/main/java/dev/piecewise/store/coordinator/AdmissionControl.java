@@ -315,7 +315,12 @@ final class AdmissionControl {
   void finish(OpenRequest open) {
     release(open);
     openBytes -= open.memoryBytes;
-    deadlines.ended(open);
+    deadlines.answered(open);
+  }
+
+  /** A request has its answer, though it goes on. */
+  void answeredEarly(OpenRequest open) {
+    deadlines.answered(open);
   }
 
   /** Whether an admitted request has held up the later replies to a shed client for long enough. */
@@ -341,7 +346,7 @@ final class AdmissionControl {
           open -> hasWaitedTooLong(open, window, context),
           refusing(window.isForAShard() ? "refused: slow shard" : "refused: overload", context)
               .andThen(open -> shed.noteRefusal(open.request.client())));
-      // A client's oldest call may stand behind its later ones, if it waited in its connection.
+      // A client's later requests may be due before its first here.
       window.sweepEvery(
           settings.resendTicks(),
           deadlines::isLate,

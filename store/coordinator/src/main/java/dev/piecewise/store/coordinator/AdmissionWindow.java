@@ -116,7 +116,12 @@ final class AdmissionWindow {
       movingTicks = 0;
     }
     open.queuedAtTick = ticks;
-    waiting.computeIfAbsent(open.request.client(), _ -> new ArrayDeque<>(4)).add(open);
+    var requests = waiting.computeIfAbsent(open.request.client(), _ -> new ArrayDeque<>(4));
+    if (open.request.patient()) {
+      TagOrder.insert(open, requests);
+    } else {
+      requests.add(open);
+    }
   }
 
   OpenRequest next() {

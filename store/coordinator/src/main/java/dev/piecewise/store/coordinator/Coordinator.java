@@ -24,6 +24,7 @@ public final class Coordinator implements Machine<Object> {
           Shard.CLIENT,
           Store.MAP_READER,
           Store.DEPARTURES,
+          Store.DEADLINES,
           Forwarding.COORDINATOR);
 
   private enum Reminder {
@@ -95,6 +96,7 @@ public final class Coordinator implements Machine<Object> {
     switch (message) {
       case Store.Request request -> offer(request, context);
       case Store.Departure(var client) -> admission.refuseWaiting(client, context);
+      case Store.EarlierDeadlines earlier -> deadlines.bringForward(earlier);
       case Shard.Reply reply -> hear(reply, context);
       case Forwarding.Message forwarding -> hear(forwarding, context);
       case ShardMap map -> adopt(withKnownNodes(map), context);

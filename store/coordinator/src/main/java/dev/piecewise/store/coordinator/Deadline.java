@@ -25,6 +25,10 @@ final class Deadline {
     atMillis = Math.min(atMillis, nowMillis + patienceMillis);
   }
 
+  void bringForwardTo(long millis) {
+    atMillis = Math.min(atMillis, millis);
+  }
+
   void expire() {
     atMillis = Store.Request.EXPIRED;
   }

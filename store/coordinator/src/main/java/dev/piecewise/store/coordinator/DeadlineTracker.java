@@ -2,8 +2,8 @@ package dev.piecewise.store.coordinator;
 
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.store.contracts.store.Store;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,51 +12,11 @@ import java.util.Map;
  * coordinator's patience, and all of them to now after a pause.
  */
 final class DeadlineTracker {
-  /**
-   * A client's requests with a deadline. The first in either order counts as its oldest, and only
-   * that one is surely open. The orders differ once a read has waited in its connection for an
-   * earlier call.
-   */
-  private static final class Client {
-    final ArrayDeque<OpenRequest> byArrival = new ArrayDeque<>(2);
-    final ArrayDeque<OpenRequest> byTag = new ArrayDeque<>(2);
-
-    void add(OpenRequest open, long nowMillis) {
-      byArrival.add(open);
-      var later = new ArrayList<OpenRequest>();
-      while (!byTag.isEmpty() && byTag.getLast().request.tag() > open.request.tag()) {
-        later.add(byTag.removeLast());
-      }
-      if (byTag.isEmpty()) {
-        open.deadline.startCounting(nowMillis);
-      }
-      byTag.add(open);
-      while (!later.isEmpty()) {
-        byTag.add(later.removeLast());
-      }
-    }
-
-    /** Returns whether any is still open. */
-    boolean dropEnded(long nowMillis) {
-      dropEnded(byArrival, nowMillis);
-      dropEnded(byTag, nowMillis);
-      return !byArrival.isEmpty();
-    }
-
-    private static void dropEnded(ArrayDeque<OpenRequest> requests, long nowMillis) {
-      while (!requests.isEmpty() && requests.getFirst().ended) {
-        requests.removeFirst();
-      }
-      if (!requests.isEmpty()) {
-        requests.getFirst().deadline.startCounting(nowMillis);
-      }
-    }
-  }
-
   private final long longestPauseMillis;
   private final long stallMillis;
 
-  private final Map<Ref<?>, Client> byClient = new HashMap<>();
+  /** The requests with a deadline, in {@link TagOrder}. Only the first is surely unanswered. */
+  private final Map<Ref<?>, ArrayDeque<OpenRequest>> byClient = new HashMap<>();
 
   /** The elapsed time of the latest input. It is kept only while there are such requests. */
   private long nowMillis;
@@ -80,7 +40,7 @@ final class DeadlineTracker {
     }
     if (nowMillis - beforeMillis > longestPauseMillis) {
       context.mark("woke from a pause");
-      byClient.values().forEach(client -> client.byArrival.forEach(open -> open.deadline.expire()));
+      byClient.values().forEach(client -> client.forEach(open -> open.deadline.expire()));
     }
   }
 
@@ -91,16 +51,40 @@ final class DeadlineTracker {
     if (byClient.isEmpty()) {
       nowMillis = context.elapsedMillis();
     }
-    byClient.computeIfAbsent(open.request.client(), _ -> new Client()).add(open, nowMillis);
+    var requests = byClient.computeIfAbsent(open.request.client(), _ -> new ArrayDeque<>(2));
+    TagOrder.insert(open, requests);
+    requests.getFirst().deadline.startCounting(nowMillis);
   }
 
-  void ended(OpenRequest open) {
-    if (!open.deadline.isSet()) {
+  /** Its client's next request is timed from now, even if this one goes on. May be repeated. */
+  void answered(OpenRequest open) {
+    if (!open.deadline.isSet() || open.answered) {
       return;
     }
-    open.ended = true;
-    if (!byClient.get(open.request.client()).dropEnded(nowMillis)) {
+    open.answered = true;
+    open.deadline.startCounting(nowMillis);
+    ArrayDeque<OpenRequest> requests = byClient.get(open.request.client());
+    while (!requests.isEmpty() && requests.getFirst().answered) {
+      requests.removeFirst();
+    }
+    if (requests.isEmpty()) {
       byClient.remove(open.request.client());
+    } else {
+      requests.getFirst().deadline.startCounting(nowMillis);
+    }
+  }
+
+  /** Never to the past, so that a write that is withdrawn has time to learn its outcome. */
+  void bringForward(Store.EarlierDeadlines earlier) {
+    if (!byClient.containsKey(earlier.client())) {
+      return;
+    }
+    for (OpenRequest open : byClient.get(earlier.client())) {
+      long place = open.request.tag() - earlier.firstTag();
+      if (place >= 0 && place < earlier.deadlinesMillis().size()) {
+        open.deadline.bringForwardTo(
+            Math.max(nowMillis, earlier.deadlinesMillis().get((int) place)));
+      }
     }
   }
 

@@ -50,8 +50,8 @@ final class OpenRequest {
 
   final Deadline deadline;
 
-  /** For the {@link DeadlineTracker}, which keeps it until all earlier ones have ended too. */
-  boolean ended;
+  /** For the {@link DeadlineTracker}, which keeps it until all earlier ones are answered too. */
+  boolean answered;
 
   /** The windows in which it has permits. Null before it is admitted, and once released. */
   List<AdmissionWindow> permits;

@@ -386,6 +386,7 @@ final class RequestScheduler {
   private void answerEarly(RunningRequest runningRequest, Context context) {
     if (runningRequest.open.isSafeToRepeat()) {
       context.mark("answered a shed client early");
+      admission.answeredEarly(runningRequest.open);
       reply(
           runningRequest,
           runningRequest.open.hasId() ? new CommandResult.InDoubt() : new CommandResult.TryAgain(),

@@ -59,6 +59,24 @@ class DefaultSettingsTest {
     }
   }
 
+  /** B249. A RENAME shares its commit with nothing, so these take over 4 s. */
+  @Test
+  void oneThatCannotEndInTimeIsCutShort() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--sync-delay", "4000")) {
+      List<String> keys = IntStream.range(0, 1_000).mapToObj(key -> "counter" + key).toList();
+      assertThat(read(cluster, keys)).containsOnly(ABSENT);
+      RBatch batch = redisson(cluster, 0).createBatch();
+      for (String key : keys) {
+        var _ = batch.getAtomicLong(key).incrementAndGetAsync();
+        var _ = batch.getBucket(key).renameAsync(key);
+      }
+
+      assertThatThrownBy(batch::execute).hasMessageFindingMatch("INDOUBT|REFUSED");
+
+      assertThat(read(cluster, keys)).containsOnly(ONE, ABSENT);
+    }
+  }
+
   /** B194. */
   @Test
   void redissonHearsThatAWriteIsInDoubtBeforeItTimesOut() throws Exception {

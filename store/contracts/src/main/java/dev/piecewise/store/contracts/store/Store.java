@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.store;
 
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Ref;
+import java.util.List;
 
 /**
  * The messages between a client and a coordinator, over a local link. Every request gets exactly
@@ -20,6 +21,9 @@ public final class Store {
 
   /** Where a coordinator learns of the clients that have gone. */
   public static final Interface<Departure> DEPARTURES = Interface.of("departures", Departure.class);
+
+  public static final Interface<EarlierDeadlines> DEADLINES =
+      Interface.of("deadlines", EarlierDeadlines.class);
 
   private Store() {}
 
@@ -51,6 +55,9 @@ public final class Store {
 
   public record Reply(long tag, CommandResult answer) {}
 
-  /** The client reads no more replies. Its open requests may still take effect. */
+  /** Brings forward the deadlines of those requests that are still open, for a run of tags. */
+  public record EarlierDeadlines(Ref<Reply> client, long firstTag, List<Long> deadlinesMillis) {}
+
+  /** The client wants none of its open requests to begin. Those that have may still take effect. */
   public record Departure(Ref<Reply> client) {}
 }

@@ -107,7 +107,8 @@ public final class CoordinatorPieces {
 
   public static Piece real(
       List<Ref<Store.Request>> addresses, ShardMap map, CoordinatorSettings coordinatorSettings) {
-    return withDepartures(addresses, map, coordinatorSettings).hide(Store.DEPARTURES);
+    return withDepartures(addresses, map, coordinatorSettings)
+        .hide(Store.DEPARTURES, Store.DEADLINES);
   }
 
   static Piece withDepartures(
@@ -126,7 +127,7 @@ public final class CoordinatorPieces {
       List<AnyAdviser.Advice> advice) {
     return whole(addresses, map, coordinatorSettings)
         .and(AnyAdviser.piece(advice))
-        .hide(Store.DEPARTURES, Forwarding.COORDINATOR, AnyAdviser.ADVISER);
+        .hide(Store.DEPARTURES, Store.DEADLINES, Forwarding.COORDINATOR, AnyAdviser.ADVISER);
   }
 
   private static Piece whole(

@@ -16,7 +16,10 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.StorePieces;
 import java.util.List;
 
-/** A client's node says at any time that it has gone. Only what had yet to begin may be refused. */
+/**
+ * A client's node says at any time that it has gone, or that its time is up. Only what has had no
+ * effect may be refused.
+ */
 final class DepartureCheck {
   private static final int NODE = 0;
 
@@ -34,7 +37,15 @@ final class DepartureCheck {
     public void offer(Actions actions) {
       if (!told) {
         actions.may("report a departure", this::report);
+        actions.may("bring deadlines forward", this::hurry);
       }
+    }
+
+    private void hurry(Context context) {
+      told = true;
+      context.send(
+          Store.DEADLINES.at(NODE),
+          new Store.EarlierDeadlines(Store.CLIENT.at(NODE), 0, List.of(0L, 0L)));
     }
 
     private void report(Context context) {

@@ -14,6 +14,13 @@ public sealed interface Call extends ParsedRequest {
     return this instanceof Concurrent || (this instanceof Data data && data.isRead());
   }
 
+  /** Whether it may write, and would do so again if it were sent again. */
+  default boolean isPlainWrite() {
+    return this instanceof Data data
+        ? !data.isRead()
+        : this == Control.EXEC || this instanceof SetAllIfAbsent || this instanceof Rename;
+  }
+
   /** GET, SET and their like: operations that run together. */
   record Data(List<Op> ops, ReplyShape shape) implements Call {
     /**

@@ -2,19 +2,22 @@ package dev.piecewise.store.server.connection;
 
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * How long a connection's requests may take. A client that hears nothing for 3 s sends its writes
- * again, so they must not run late. There are three limits:
+ * again, so they must not run late. There are four limits:
  *
  * <ul>
  *   <li>A call's time counts from when it became the oldest without a reply.
  *   <li>Behind a call that failed, time also counts from each call's arrival. A client times its
  *       whole pipeline, and every further call might otherwise wait as long again.
+ *   <li>The socket may say when calls are due, if it knows the client's timer.
  *   <li>A call that arrived before a pause ended has no time left.
  * </ul>
  */
@@ -25,9 +28,11 @@ final class CallDeadlines {
   /** Calls that arrived together, and have no reply. */
   private static final class Arrival {
     final long millis;
+    final long dueMillis;
     int calls;
 
-    Arrival(long millis) {
+    Arrival(long millis, long dueMillis) {
+      this.dueMillis = dueMillis;
       this.millis = millis;
     }
   }
@@ -38,12 +43,17 @@ final class CallDeadlines {
   /** The elapsed time of the input that is being handled. */
   private long nowMillis;
 
+  private int unanswered;
+
+  /** How many of the oldest calls {@link #bringForward} has dealt with. */
+  private int broughtForward;
+
   private long oldestSinceMillis;
   private long failedAtMillis;
   private long pausedUntilMillis = Long.MIN_VALUE;
 
   /** Until then the client has sent only TXN calls and reads, which do no harm if sent again. */
-  private boolean ranAJob;
+  private boolean hasAJob;
 
   CallDeadlines(ConnectionSettings settings) {
     this.settings = settings;
@@ -53,23 +63,31 @@ final class CallDeadlines {
     nowMillis = millis;
   }
 
-  void arrived(int calls, long arrivedMillis) {
-    if (arrivals.isEmpty()) {
+  void arrived(List<Call> calls, long arrivedMillis, long dueMillis) {
+    Arrival last = arrivals.peekLast();
+    if (last == null) {
       restart();
     }
-    if (arrivals.isEmpty() || arrivals.getLast().millis != arrivedMillis) {
-      arrivals.add(new Arrival(arrivedMillis));
+    if (last == null || last.millis != arrivedMillis || last.dueMillis != dueMillis) {
+      arrivals.add(new Arrival(arrivedMillis, dueMillis));
     }
-    arrivals.getLast().calls += calls;
+    arrivals.getLast().calls += calls.size();
+    unanswered += calls.size();
+    for (int index = 0; index < calls.size() && !hasAJob; index++) {
+      hasAJob = calls.get(index).isPlainWrite();
+    }
   }
 
   void replied(RespReply reply) {
     Require.that(!arrivals.isEmpty(), "a reply is for a call");
+    unanswered--;
+    broughtForward = Math.max(0, broughtForward - 1);
     if (--arrivals.getFirst().calls == 0) {
       arrivals.removeFirst();
     }
     if (reply instanceof RespReply.Problem && FAILURES.contains(reply)) {
-      failedAtMillis = nowMillis;
+      failedAtMillis =
+          arrivals.isEmpty() ? nowMillis : Math.max(nowMillis, arrivals.getLast().millis + 1);
     }
     restart();
   }
@@ -85,19 +103,60 @@ final class CallDeadlines {
 
   /** The deadline of a request for a {@link ConnectionJob}, whose call is the oldest. */
   long ofJob() {
-    ranAJob = true;
+    hasAJob = true;
     return behind(0);
   }
 
   /** The deadline of a request for the call that has so many unanswered ones before it. */
   long behind(long earlierCalls) {
-    long arrivedMillis = arrivals.getFirst().millis;
-    if (arrivedMillis < pausedUntilMillis) {
+    if (arrivals.getFirst().millis < pausedUntilMillis) {
       return Store.Request.EXPIRED;
     }
     long inTurnMillis = oldestSinceMillis + (1 + earlierCalls) * settings.callMillis();
-    return ranAJob && arrivedMillis < failedAtMillis
-        ? Math.min(inTurnMillis, arrivedMillis + settings.backlogMillis())
+    return hasAJob
+        ? Math.min(inTurnMillis, dueMillisOf(arrivalBehind(earlierCalls)))
         : inTurnMillis;
+  }
+
+  int broughtForward() {
+    return broughtForward;
+  }
+
+  /** The deadlines of the next calls that are behind a failure, among so many of the oldest. */
+  List<Long> bringForward(long calls) {
+    if (!hasAJob || broughtForward >= calls || arrivals.getFirst().millis >= failedAtMillis) {
+      return List.of();
+    }
+    var deadlines = new ArrayList<Long>();
+    long upTo = 0;
+    for (Arrival arrival : arrivals) {
+      if (arrival.millis >= failedAtMillis) {
+        break;
+      }
+      upTo = Math.min(calls, upTo + arrival.calls);
+      for (; broughtForward < upTo; broughtForward++) {
+        deadlines.add(dueMillisOf(arrival));
+      }
+    }
+    return List.copyOf(deadlines);
+  }
+
+  private long dueMillisOf(Arrival arrival) {
+    return arrival.millis < failedAtMillis
+        ? Math.min(arrival.dueMillis, arrival.millis + settings.backlogMillis())
+        : arrival.dueMillis;
+  }
+
+  /** Most calls begin as the oldest or as the newest, so it looks from the nearer end. */
+  private Arrival arrivalBehind(long earlierCalls) {
+    boolean isOld = 2 * earlierCalls < unanswered;
+    long toSkip = isOld ? earlierCalls : unanswered - 1 - earlierCalls;
+    for (var each = isOld ? arrivals.iterator() : arrivals.descendingIterator(); ; ) {
+      Arrival arrival = each.next();
+      toSkip -= arrival.calls;
+      if (toSkip < 0) {
+        return arrival;
+      }
+    }
   }
 }

@@ -100,6 +100,10 @@ final class ConcurrentCalls {
     return tag - first;
   }
 
+  long tagAt(long place) {
+    return first + place;
+  }
+
   long heldBytes() {
     return heldBytes;
   }
@@ -115,7 +119,8 @@ final class ConcurrentCalls {
 
   /** The request for the oldest read that may start now, or null. */
   Request nextRead() {
-    while (openReads < readWindow && !candidates.isEmpty()) {
+    // The oldest call's time is running, so it does not wait for later reads to end.
+    while (!candidates.isEmpty() && (openReads < readWindow || candidates.first() == first)) {
       // While replies pile up, only the read that they are waiting for would be kept.
       if (candidates.first() != first
           && (heldBytes >= settings.replyBytes() || byTag.get(candidates.first()).large)) {

@@ -67,13 +67,22 @@ public final class Connection implements Machine<Object> {
         + (connectionJob instanceof SingleCallJobs.AllKeys keys ? keys.heldBytes() : 0);
   }
 
+  /** What the coordinator has yet to hear of the requests that were open when a call failed. */
+  public Optional<Store.EarlierDeadlines> takeEarlierDeadlines(Context context) {
+    long firstTag = concurrent.tagAt(deadlines.broughtForward());
+    List<Long> earlier = deadlines.bringForward(concurrent.size());
+    return earlier.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Store.EarlierDeadlines(context.self(Store.CLIENT), firstTag, earlier));
+  }
+
   @Override
   public void receive(Object message, Context context) {
     deadlines.advanceTo(context.elapsedMillis());
     switch (message) {
-      case SocketProtocol.Calls(List<Call> calls, long arrivedMillis) -> {
+      case SocketProtocol.Calls(List<Call> calls, long arrivedMillis, long dueMillis) -> {
         waiting.addAll(calls);
-        deadlines.arrived(calls.size(), arrivedMillis);
+        deadlines.arrived(calls, arrivedMillis, dueMillis);
       }
       case SocketProtocol.Paused(long untilMillis) -> deadlines.paused(untilMillis);
       case SocketProtocol.Room _ -> {

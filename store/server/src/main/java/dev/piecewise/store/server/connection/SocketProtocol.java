@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.connection;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
@@ -18,8 +19,16 @@ public final class SocketProtocol {
 
   public sealed interface Input {}
 
-  /** The calls reached the node at this elapsed time, or possibly later. */
-  public record Calls(List<Call> calls, long arrivedMillis) implements Input {}
+  /**
+   * The calls reached the node at this elapsed time, or possibly later.
+   *
+   * @param dueMillis when they are withdrawn, if the client could otherwise send a write again
+   */
+  public record Calls(List<Call> calls, long arrivedMillis, long dueMillis) implements Input {
+    public Calls(List<Call> calls, long arrivedMillis) {
+      this(calls, arrivedMillis, Store.Request.NO_DEADLINE);
+    }
+  }
 
   /** The node was paused. No call that arrived before this time may begin from now on. */
   public record Paused(long untilMillis) implements Input {}

@@ -158,6 +158,11 @@ final class ClientRegistry {
     return budgetBytes / 2;
   }
 
+  /** Whether all clients together hold less than that. */
+  boolean hasRoomToSpare() {
+    return totalBytes < readAheadBytes();
+  }
+
   synchronized List<Channel> all() {
     return List.copyOf(holdings.keySet());
   }

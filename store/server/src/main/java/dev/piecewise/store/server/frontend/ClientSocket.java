@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One client's socket: bytes in, calls to its connection, replies back, bytes out. It stops reading
  * while too much is unanswered, and holds up the connection while too much is unread. A client that
- * reads nothing may be waiting for its own write to end, so that one is read all the same.
- * Everything here runs on the channel's event loop.
+ * reads nothing may be waiting for its own write to end, so that one is read all the same, and so
+ * is one with a {@link ClientTimer}. Everything here runs on the channel's event loop.
  */
 final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientSocket.class);
@@ -99,6 +99,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestBacklog requestBacklog = new RequestBacklog();
   private final UnparsedInput unparsedInput = new UnparsedInput();
 
+  private final ClientTimer timer = new ClientTimer();
   private final Supplier<ClientShare> share;
 
   private boolean inputEnded;
@@ -182,7 +183,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean wantsInput() {
-    boolean readsAhead = stalledSeconds > 0 && hasRoomToReadAhead();
+    boolean readsAhead =
+        (stalledSeconds > 0 && hasRoomToReadAhead())
+            || (timer.exists() && shared.clients().hasRoomToSpare());
     return !inputEnded && (lingering || readsAhead || (unparsedInput.isEmpty() && mayParse()));
   }
 
@@ -232,6 +235,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       parse(chunk.bytes(), chunk.since());
       bytes += chunk.bytes().readerIndex() - from;
       unparsedInput.putBack(chunk);
+      timer.noteParsed(chunk.bytes().readerIndex() - from, unparsedInput.heldBytes());
       reportMemory();
     }
     if (requestBacklog.hasRefusedEnough() && requestBacklog.takeNeedToRest()) {
@@ -241,7 +245,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void parse(ByteBuf in, long since) {
     // A client that does not read is held back by its connection, and not given more to read.
-    requestBacklog.limitTo(channel.isWritable() ? share.get() : ClientShare.UNLIMITED);
+    requestBacklog.limitTo(
+        channel.isWritable() && !timer.needsAllRepliesSoon() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
     for (RespRequest respRequest; takesRequests() && (respRequest = nextToParse(in)) != null; ) {
       switch (respRequest) {
@@ -317,7 +322,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void restFor(long nanos) {
     if (!resting) {
       resting = true;
-      channel.config().setAutoRead(false);
+      channel.config().setAutoRead(wantsInput());
       var _ = channel.eventLoop().schedule(this::restWhileCongested, nanos, TimeUnit.NANOSECONDS);
     }
   }
@@ -332,6 +337,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void add(List<Bytes> words, ScreenedRequest screened, long bytes) {
     clientSession.requests().received(words, screened.request());
+    timer.note(words, screened.request());
     requestBacklog.add(screened, bytes);
     saidGoodbye = screened.request() instanceof ParsedRequest.Goodbye;
   }
@@ -431,7 +437,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           closing.endsInput(
               unparsedInput.isEmpty() && reader.isBetweenRequests(), requestBacklog.isEmpty());
     }
-    requestBacklog.takeCalls().ifPresent(connection);
+    if (timer.exists() && !inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
+      timer.noteBlocked(loopMillis());
+      if (timer.takeNeedToRefuse(loopMillis())) {
+        connection.accept(new SocketProtocol.Paused(InputAge.ofLatestRead(channel) + 1));
+      }
+    }
+    requestBacklog
+        .takeCalls(arrived -> timer.dueMillis(arrived, unparsedInput.heldBytes()))
+        .ifPresent(connection);
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
       connection.accept(new SocketProtocol.Room());

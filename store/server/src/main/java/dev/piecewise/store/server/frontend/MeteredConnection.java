@@ -53,8 +53,8 @@ final class MeteredConnection implements Machine<Object> {
       untilMillis = Math.max(untilMillis, pauses.nowMillis() + 1);
       refuseWhatWaitsAtCoordinator(context);
     }
-    if (message instanceof SocketProtocol.Paused stopping) {
-      untilMillis = Math.max(untilMillis, stopping.untilMillis());
+    if (message instanceof SocketProtocol.Paused fromSocket) {
+      untilMillis = Math.max(untilMillis, fromSocket.untilMillis());
       refuseWhatWaitsAtCoordinator(context);
     }
     if (untilMillis > expiredUntilMillis) {
@@ -62,6 +62,9 @@ final class MeteredConnection implements Machine<Object> {
       connection.receive(new SocketProtocol.Paused(untilMillis), context);
     }
     connection.receive(message, context);
+    connection
+        .takeEarlierDeadlines(context)
+        .ifPresent(earlier -> context.send(coordinator.as(Store.DEADLINES), earlier));
     long held = connection.heldBytes();
     long rounded = held - held % ClientSocket.MEMORY_STEP_BYTES;
     if (rounded != reportedBytes) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One client's requests from when they are parsed until they are answered, in one queue, and what
@@ -162,12 +163,14 @@ final class RequestBacklog {
     return last != null && (!(last.request instanceof Call) || last.screened.mayLogIn());
   }
 
-  /** The calls to pass on now. */
-  Optional<SocketProtocol.Calls> takeCalls() {
+  /** The calls to pass on now. The argument tells when they are due, from when they arrived. */
+  Optional<SocketProtocol.Calls> takeCalls(LongUnaryOperator dueMillis) {
     if (untaken.isEmpty()) {
       return Optional.empty();
     }
-    var calls = new SocketProtocol.Calls(List.copyOf(untaken), untakenSinceMillis);
+    var calls =
+        new SocketProtocol.Calls(
+            List.copyOf(untaken), untakenSinceMillis, dueMillis.applyAsLong(untakenSinceMillis));
     untaken.clear();
     return Optional.of(calls);
   }

@@ -3,11 +3,16 @@ package dev.piecewise.store.server.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CallDeadlinesTest {
+  private static final Call PING = new Call.Local(RespReply.OK);
+
   private final CallDeadlines deadlines = new CallDeadlines(ConnectionSettings.STANDARD);
 
   @Test
@@ -31,7 +36,7 @@ class CallDeadlinesTest {
     assertThat(deadlines.ofJob()).isEqualTo(12_250);
     replyAt(12_100, RespReply.OK);
 
-    deadlines.arrived(1, 10_010);
+    deadlines.arrived(List.of(PING), 10_010, Store.Request.NO_DEADLINE);
     assertThat(deadlines.ofJob()).as("the part that was read later").isEqualTo(12_260);
     replyAt(12_260, ErrorReplies.REFUSED);
 
@@ -63,7 +68,7 @@ class CallDeadlinesTest {
 
   private void arriveAt(long millis, int calls) {
     deadlines.advanceTo(millis);
-    deadlines.arrived(calls, millis);
+    deadlines.arrived(Collections.nCopies(calls, PING), millis, Store.Request.NO_DEADLINE);
   }
 
   private void replyAt(long millis, RespReply reply) {

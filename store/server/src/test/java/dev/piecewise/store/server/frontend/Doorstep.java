@@ -67,7 +67,9 @@ final class Doorstep implements AutoCloseable {
         Node.open(
             new NodeSettings("test", 0, folder, Map.of(0, ANY_PORT)).eventLoops(threads),
             Codec.of(List.of(), List.of()),
-            List.of(MachineBinding.of(_ -> new InMemory(), Store.COORDINATOR, Store.DEPARTURES)));
+            List.of(
+                MachineBinding.of(
+                    _ -> new InMemory(), Store.COORDINATOR, Store.DEPARTURES, Store.DEADLINES)));
     node.start(List.of(COORDINATOR));
     door =
         new RespServer(
@@ -184,7 +186,7 @@ final class Doorstep implements AutoCloseable {
     @Override
     public void receive(Object message, Context context) {
       if (!(message instanceof Store.Request request)) {
-        departures.incrementAndGet();
+        departures.addAndGet(message instanceof Store.Departure ? 1 : 0);
         return;
       }
       if (request.deadlineMillis() <= context.elapsedMillis()) {

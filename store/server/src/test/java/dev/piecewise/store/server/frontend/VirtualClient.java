@@ -128,6 +128,7 @@ final class VirtualClient {
       case SocketProtocol.Output output -> toSocket.add(output);
       case Store.Request request ->
           request.deadlineMillis() <= nowMillis ? refuse(request) : open.add(request);
+      case Store.EarlierDeadlines _ -> false;
       default -> open.removeIf(this::refuse);
     };
   }

@@ -49,7 +49,7 @@ public final class ConnectionModel implements SharedModel<SocketProtocol.Input> 
     ModelSession modelSession =
         conversations.computeIfAbsent(context.self(), _ -> new ModelSession());
     switch (input) {
-      case SocketProtocol.Calls(List<Call> calls, _) -> {
+      case SocketProtocol.Calls(List<Call> calls, _, _) -> {
         calls.forEach(call -> modelSession.stages.add(new CallStage.Waiting(call)));
         modelSession.advance();
       }

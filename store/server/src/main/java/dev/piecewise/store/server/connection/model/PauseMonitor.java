@@ -30,7 +30,7 @@ public final class PauseMonitor implements Monitor {
     switch (event) {
       case Event.Delivered(_, SocketProtocol.Paused(long untilMillis)) ->
           pausedUntilMillis = untilMillis;
-      case Event.Delivered(_, SocketProtocol.Calls(List<Call> calls, long arrivedMillis))
+      case Event.Delivered(_, SocketProtocol.Calls(List<Call> calls, long arrivedMillis, _))
           when pausedUntilMillis > 0 && arrivedMillis >= pausedUntilMillis ->
           calls.forEach(call -> keysSincePause.addAll(ModelSession.keysOf(call)));
       case Event.Sent(_, Store.Request request, _) when pausedUntilMillis > 0 ->

@@ -1,0 +1,72 @@
+package dev.piecewise.store.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.contracts.store.CommandResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No library's timer fires on a pipeline of which a write has run. B247 and B249. */
+class ClientTimerTest {
+  private static final String WRITES = "MSETNX a 1\r\n".repeat(1_000);
+
+  private final VirtualClient client = new VirtualClient();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PING", "SELECT 0; PING", "CLIENT SETINFO LIB-NAME go-redis(,go1.24)"})
+  void aPipelineThatIsTimedAsAWholeEndsInTime(String opening) {
+    open(opening);
+    client.sendBytes(WRITES);
+    commitTenASecondFor(2_500);
+
+    assertThat(client.replies).hasSize(1_000);
+    assertThat(client.replies.subList(0, 20)).containsOnly(":1");
+    assertThat(client.replies.getLast()).startsWith("-REFUSED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 0",
+        "PING; CLIENT SETINFO LIB-NAME Lettuce",
+        "CLIENT SETINFO LIB-NAME jedis; PING",
+        "CLIENT SETINFO LIB-NAME redis-py"
+      })
+  void anyOtherIsNotRefusedForItsLength(String opening) {
+    open(opening);
+    client.sendBytes(WRITES);
+    commitTenASecondFor(100_000);
+
+    assertThat(client.replies).hasSize(1_000).containsOnly(":1");
+  }
+
+  @Test
+  void aClientThatTimesItsWriteIsNotLeftBlockedInIt() {
+    open("CLIENT SETINFO LIB-NAME redis-py");
+    String large = ("MSETNX a " + "v".repeat(1_000) + "\r\n").repeat(64);
+    long sent = 0;
+    for (; client.channel.config().isAutoRead(); sent += large.length()) {
+      client.sendBytes(large);
+    }
+    assertThat(sent).as("nearly half of the clients' memory").isBetween(24L << 20, 32L << 20);
+
+    commitTenASecondFor(4_500);
+    assertThat(client.replies).as("more than the kernel's buffers hold").hasSizeGreaterThan(4_000);
+  }
+
+  private void open(String opening) {
+    client.send(opening);
+    client.replies.clear();
+  }
+
+  private void commitTenASecondFor(long millis) {
+    while (client.nowMillis < millis) {
+      if (!client.open.isEmpty()) {
+        client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+      }
+      client.pass(100);
+    }
+  }
+}
