@@ -15,6 +15,9 @@ import java.util.Optional;
 
 /** The commands on the whole keyspace. They visit one shard at a time, so as not to crowd any. */
 final class KeyspaceHandlers {
+  private static final CommandResult CURSOR_LOST =
+      new CommandResult.Keys(KeyRanges.LOST, List.of());
+
   private KeyspaceHandlers() {}
 
   /** Goes on through the shards until it has enough keys, or has asked for enough pages. */
@@ -22,6 +25,7 @@ final class KeyspaceHandlers {
     /** Pages of deleted keys come back empty, and there may be any number of them. */
     private static final int MOST_PAGES = 32;
 
+    private final boolean valid;
     private final int wanted;
     private final int pageKeys;
     private final List<Bytes> keys = new ArrayList<>();
@@ -33,7 +37,7 @@ final class KeyspaceHandlers {
       this.pageKeys = pageKeys;
       wanted = Math.clamp(scan.count(), 1, pageKeys);
       limit = wanted;
-      boolean valid = Long.compareUnsigned(scan.cursor(), ScanCursors.END) < 0;
+      valid = Long.compareUnsigned(scan.cursor(), ScanCursors.END) < 0;
       cursor = valid ? scan.cursor() : ScanCursors.END - 1;
     }
 
@@ -44,6 +48,9 @@ final class KeyspaceHandlers {
 
     @Override
     public Optional<CommandResult> learn(Shard.Reply reply) {
+      if (!valid) {
+        return Optional.of(CURSOR_LOST);
+      }
       var page = (Shard.Keys) reply;
       keys.addAll(page.keys());
       cursor = page.next();
@@ -96,6 +103,9 @@ final class KeyspaceHandlers {
     @Override
     public Optional<CommandResult> learn(Shard.Reply reply) {
       var page = (Shard.Keys) reply;
+      if (cursor == KeyRanges.LOST || page.next() == KeyRanges.LOST) {
+        return Optional.of(cursor == scan.cursor() ? CURSOR_LOST : new CommandResult.TryAgain());
+      }
       keys.addAll(page.keys());
       cursor = page.next();
       return cursor != KeyRanges.START && keys.size() < scan.count()

@@ -35,7 +35,10 @@ final class RangeReader {
     this.scan = scan;
     this.pageRows = pageRows;
     prefix = scan.prefix().orElseThrow();
-    stage = scan.cursor() == KeyRanges.START ? Stage.READING_THE_INDEX : Stage.FINDING_THE_CURSOR;
+    stage =
+        KeyRanges.asksForFirstPage(scan.cursor())
+            ? Stage.READING_THE_INDEX
+            : Stage.FINDING_THE_CURSOR;
   }
 
   Table.Query nextQuery(long reign) {
@@ -82,6 +85,10 @@ final class RangeReader {
                     KeyRanges.contains(prefix, key) && KeyRanges.cursorAfter(key) == scan.cursor())
             .findFirst()
             .orElse(null);
+    if (passed == null) {
+      next = KeyRanges.LOST;
+      return Stage.DONE;
+    }
     return Stage.READING_THE_INDEX;
   }
 

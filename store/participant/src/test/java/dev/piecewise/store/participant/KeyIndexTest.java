@@ -51,10 +51,15 @@ class KeyIndexTest {
   }
 
   @Test
-  void aCursorOfAForgottenKeyStartsTheRangeAgain() {
+  void aCursorOfAForgottenKeyIsLost() {
     long cursor = KeyRanges.cursorAfter(Bytes.of("line:{a}:5-forgotten"));
 
-    assertThat(store.scanRange(PREFIX, cursor, 3).keys()).isEqualTo(lines.subList(0, 3));
+    Shard.Keys page = store.scanRange(PREFIX, cursor, 3);
+    assertThat(page.keys()).isEmpty();
+    assertThat(page.next()).isEqualTo(KeyRanges.LOST);
+    assertThat(store.scanRange(PREFIX, page.next(), 3).keys())
+        .as("for an old coordinator")
+        .isEqualTo(lines.subList(0, 3));
   }
 
   private List<Bytes> walk(int limit) {

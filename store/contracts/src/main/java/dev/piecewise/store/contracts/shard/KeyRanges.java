@@ -10,16 +10,28 @@ import dev.piecewise.store.contracts.ops.Slots;
  *
  * <p>A scan's place is a hash of the last key that it passed. That is one number which means the
  * same on any node, and a shard finds the key from it, since its rows are in the order of {@link
- * ScanCursors}. A cursor that names no key which the shard remembers starts the range again.
+ * ScanCursors}. A cursor that names no key which the shard remembers is answered with {@link
+ * #LOST}.
  */
 public final class KeyRanges {
   /** The cursor before the first key, and after the last. */
   public static final long START = 0;
 
+  /**
+   * In place of the next cursor of any scan, if the one that was given names no place. A
+   * coordinator of version 1 asks on from it, and must get the first page, or it would ask for
+   * ever.
+   */
+  public static final long LOST = -1;
+
   /** Above all {@link ScanCursors}, yet exact in the doubles of a JavaScript client. */
   private static final long MARK = 1L << 52;
 
   private KeyRanges() {}
+
+  public static boolean asksForFirstPage(long cursor) {
+    return cursor == START || cursor == LOST;
+  }
 
   /** Whether all keys with this prefix are in its slot. */
   public static boolean isPrefix(Bytes prefix) {
@@ -48,7 +60,7 @@ public final class KeyRanges {
    * Whether it may end the page of a range. None of the {@link ScanCursors} that end a page does.
    */
   public static boolean isCursor(long cursor) {
-    return cursor == START || cursor >= MARK;
+    return asksForFirstPage(cursor) || cursor >= MARK;
   }
 
   /** Where the key that a cursor names is, among the {@link ScanCursors}. */

@@ -3,6 +3,8 @@ package dev.piecewise.store.server.acl;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.piecewise.runtime.net.ClusterSecret;
+import dev.piecewise.store.contracts.shard.KeyRanges;
+import dev.piecewise.store.contracts.shard.ScanCursors;
 import java.nio.ByteBuffer;
 
 /**
@@ -26,12 +28,21 @@ final class CursorCipher {
     imageOfZero = permute(0, false);
   }
 
+  /**
+   * Never gives what could be a plain cursor, since the user's rights may change before it is used.
+   * One place in 64 would, and the place just before it serves as well.
+   */
   long hide(long cursor) {
-    return permute(cursor, false) ^ imageOfZero;
+    long hidden = permute(cursor, false) ^ imageOfZero;
+    return looksPlain(hidden) ? hide(cursor - 1) : hidden;
   }
 
   long reveal(long hidden) {
-    return permute(hidden ^ imageOfZero, true);
+    return looksPlain(hidden) ? KeyRanges.LOST : permute(hidden ^ imageOfZero, true);
+  }
+
+  private static boolean looksPlain(long cursor) {
+    return cursor > 0 && cursor < ScanCursors.END;
   }
 
   private long permute(long input, boolean backwards) {

@@ -3,6 +3,7 @@ package dev.piecewise.store.server.command;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.ops.OpResult;
+import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
@@ -46,6 +47,8 @@ public final class ResultReplies {
     return switch (commandResult) {
       case CommandResult.Committed _ -> RespReply.OK;
       case CommandResult.Size(long keys) -> new RespReply.Count(keys);
+      case CommandResult.Keys page when page.cursor() == KeyRanges.LOST ->
+          RespReply.error("invalid cursor: begin the scan again");
       case CommandResult.Keys(long cursor, List<Bytes> keys) ->
           RespReply.array(
               RespReply.bulk(Long.toUnsignedString(cursor)),

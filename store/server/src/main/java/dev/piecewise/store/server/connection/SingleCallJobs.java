@@ -2,9 +2,11 @@ package dev.piecewise.store.server.connection;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.command.ResultReplies;
 import dev.piecewise.store.server.resp.RespReply;
@@ -48,6 +50,9 @@ final class SingleCallJobs {
       cursor = 0;
       if (!(commandResult instanceof CommandResult.Keys page)) {
         return List.of(ResultReplies.unsettled(commandResult));
+      }
+      if (page.cursor() == KeyRanges.LOST) {
+        return List.of(ErrorReplies.REFUSED);
       }
       for (Bytes key : page.keys()) {
         if (call.match().matches(key)) {

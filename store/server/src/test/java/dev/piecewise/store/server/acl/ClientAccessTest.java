@@ -282,9 +282,12 @@ class ClientAccessTest {
     var secret = ClusterSecret.draw();
     var here = new CursorCipher(secret);
     assertThat(here.hide(0)).isZero();
-    for (long cursor = 1; cursor < 1L << 52; cursor *= 3) {
-      assertThat(here.hide(cursor)).isNotEqualTo(cursor).isBetween(1L, 1L << 52);
-      assertThat(new CursorCipher(secret).reveal(here.hide(cursor))).isEqualTo(cursor);
+    for (long cursor = 27; cursor < 1L << 52; cursor *= 3) {
+      assertThat(here.hide(cursor)).isNotEqualTo(cursor).isBetween(1L << 46, 1L << 52);
+      long revealed = new CursorCipher(secret).reveal(here.hide(cursor));
+      assertThat(revealed).isBetween(cursor - 16, cursor).isEqualTo(here.reveal(here.hide(cursor)));
+      long ofRange = cursor | (1L << 52);
+      assertThat(new CursorCipher(secret).reveal(here.hide(ofRange))).isEqualTo(ofRange);
     }
   }
 

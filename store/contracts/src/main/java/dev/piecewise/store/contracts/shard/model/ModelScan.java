@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
  */
 final class ModelScan {
   private static final long GO_ON = -1;
-  private static final long BEGIN_AGAIN = -2;
+  private static final long FORGOTTEN = -2;
 
   private final SortedMap<SubtransactionId, HeldVote> awaited;
 
@@ -95,8 +95,11 @@ final class ModelScan {
     if (passed >= 0
         && (doubtful.contains(range.get(passed))
             || !shardContents.cell(range.get(passed)).isPresent())
-        && context.choose(List.of(GO_ON, BEGIN_AGAIN)) != GO_ON) {
+        && context.choose(List.of(GO_ON, FORGOTTEN)) != GO_ON) {
       passed = -1;
+    }
+    if (passed < 0 && !KeyRanges.asksForFirstPage(scan.cursor())) {
+      return new Shard.Keys(scan.attempt(), List.of(), KeyRanges.LOST);
     }
     var keys = new ArrayList<Bytes>();
     for (Bytes key : range.subList(passed + 1, range.size())) {
