@@ -100,6 +100,10 @@ final class ConcurrentCalls {
     return tag - first;
   }
 
+  Call callOf(long tag) {
+    return byTag.get(tag).call;
+  }
+
   long tagAt(long place) {
     return first + place;
   }

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Require;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
+import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
 import dev.piecewise.store.server.connection.SocketProtocol;
@@ -131,11 +132,13 @@ final class RequestBacklog {
 
   void add(ScreenedRequest screened, long weight) {
     Require.that(!endsInBarrier(), "nothing is parsed behind a barrier");
-    ParsedRequest parsed = screened.request();
     ParsedRequest request =
-        insideMulti && parsed instanceof ParsedRequest.Report report
-            ? report.insideMulti()
-            : parsed;
+        switch (screened.request()) {
+          case ParsedRequest.Report report when insideMulti -> report.insideMulti();
+          case ParsedRequest.Admin _ when insideMulti ->
+              new Call.Refused(ErrorReplies.NOT_IN_MULTI);
+          default -> screened.request();
+        };
     entries.add(new Entry(screened, request, weight, arrivedMillis));
     if (request instanceof Call call) {
       untakenSinceMillis = untaken.isEmpty() ? arrivedMillis : untakenSinceMillis;

@@ -26,9 +26,11 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -181,6 +183,7 @@ final class Doorstep implements AutoCloseable {
   }
 
   private final class InMemory implements Machine<Object> {
+    private final Set<Bytes> ids = new HashSet<>();
     private final SerialStore store = new SerialStore(Map.of());
 
     @Override
@@ -194,7 +197,17 @@ final class Doorstep implements AutoCloseable {
             request.client(), new Store.Reply(request.tag(), new CommandResult.TryAgain()));
         return;
       }
+      if (request.command() instanceof Command.Status(Bytes id)) {
+        CommandResult outcome =
+            ids.contains(id) ? new CommandResult.Committed(List.of()) : new CommandResult.Unknown();
+        context.send(
+            request.client(),
+            new Store.Reply(
+                request.tag(), id.utf8().equals("stuck") ? new CommandResult.TryAgain() : outcome));
+        return;
+      }
       if (request.command() instanceof Command.RunOnce once) {
+        ids.add(once.id());
         boolean away = once.id().utf8().equals("away");
         CommandResult commandResult =
             away ? new CommandResult.TryAgain() : new CommandResult.Committed(List.of());

@@ -59,6 +59,15 @@ class RandomPipelinesTest {
             "+OK", ":1", "-REFUSED", "+OK", "+QUEUED", "-REFUSED", "-REFUSED", "-REFUSED");
   }
 
+  @Test
+  void anOperatorsCommandDoesNotRunAheadOfItsExec() {
+    var client = new VirtualClient();
+    client.send("MULTI; PIECEWISE CONFIG; EXEC");
+    assertThat(client.replies)
+        .map(reply -> reply.split(" ", -1)[0])
+        .containsExactly("+OK", "-ERR", "-EXECABORT");
+  }
+
   /** Each user has the keys that begin with its name, and c may not EXEC. No key is used twice. */
   private static final class Run {
     private final int seed;

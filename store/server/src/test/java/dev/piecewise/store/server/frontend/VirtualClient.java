@@ -37,6 +37,7 @@ final class VirtualClient {
   final List<String> replies = new ArrayList<>();
 
   ClientShare share = ClientShare.UNLIMITED;
+  RefusalLookUps.Need lookUps = RefusalLookUps.Need.NONE;
   long nowMillis;
 
   private final ArrayDeque<Object> toConnection = new ArrayDeque<>();
@@ -81,6 +82,7 @@ final class VirtualClient {
             pauses,
             () -> true,
             session.access(),
+            new RefusalLookUps(() -> lookUps),
             coordinator.as(Store.DEPARTURES));
     channel.freezeTime();
     channel
