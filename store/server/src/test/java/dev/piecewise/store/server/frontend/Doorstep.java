@@ -207,8 +207,10 @@ final class Doorstep implements AutoCloseable {
         return;
       }
       if (request.command() instanceof Command.RunOnce once) {
-        ids.add(once.id());
         boolean away = once.id().utf8().equals("away");
+        if (!away) {
+          ids.add(once.id());
+        }
         CommandResult commandResult =
             away ? new CommandResult.TryAgain() : new CommandResult.Committed(List.of());
         context.send(request.client(), new Store.Reply(request.tag(), commandResult));
