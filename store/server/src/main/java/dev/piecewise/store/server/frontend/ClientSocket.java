@@ -23,6 +23,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
@@ -368,7 +369,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (event instanceof Drain(CompletableFuture<OrderlyClose.Outcome> outcome)) {
       closing = new OrderlyClose(loopMillis());
       goOnClosing(outcome);
-    } else if (event instanceof ChannelInputShutdownEvent) {
+    } else if (event instanceof ChannelInputShutdownEvent
+        || SslCloseCompletionEvent.SUCCESS.equals(event)) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
       inputEnded = true;
       if (lingering) {
