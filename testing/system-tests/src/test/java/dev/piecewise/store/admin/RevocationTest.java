@@ -134,8 +134,7 @@ class RevocationTest {
       assertThat(acl.err()).contains("in force", "witness");
 
       // The witness, which this node alone goes by, still has the user.
-      cluster.terminate(2);
-      cluster.killAll();
+      List.of(2, 1, 0).forEach(cluster::terminate);
       Files.move(dir.resolve("away"), cluster.witness());
       cluster.start(2);
       assertThat(logins.admits(2, "loans", "pw")).isFalse();

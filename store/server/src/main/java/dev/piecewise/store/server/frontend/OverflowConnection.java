@@ -24,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * A connection beyond the node's limit. If its first packet is a {@code PIECEWISE} command, that is
  * answered, so that {@code status} does not take a full node for a dead one. An operator may ask
- * for a proof and log in first. Anything else gets the error that Redis gives. Either way the
- * connection is then closed.
+ * for a proof, log in, and ask which cluster this is first. Anything else gets the error that Redis
+ * gives. Either way the connection is then closed.
  */
 final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final String REFUSAL = "-ERR max number of clients reached\r\n";
@@ -37,6 +37,7 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private Future<?> silence;
   private boolean proved;
   private boolean operator;
+  private boolean identified;
   private boolean decided;
 
   OverflowConnection(ClientSocket.Shared shared) {
@@ -85,9 +86,13 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void goOnAfter(String status, Channel client) {
+    goOnAfter(Unpooled.copiedBuffer("+" + status + "\r\n", US_ASCII), client);
+  }
+
+  private void goOnAfter(ByteBuf reply, Channel client) {
     silence.cancel(false);
     await(client, OPERATOR_WAIT_MILLIS);
-    var _ = client.writeAndFlush(Unpooled.copiedBuffer("+" + status + "\r\n", US_ASCII));
+    var _ = client.writeAndFlush(reply);
   }
 
   @Override
@@ -102,22 +107,31 @@ final class OverflowConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     decided = true;
     if (request instanceof ParsedRequest.Admin question) {
+      boolean goesOn =
+          operator && !identified && question.arguments().equals(List.of(Bytes.of("CONFIG")));
       var _ =
           CompletableFuture.completedFuture(question.arguments())
               .thenCompose(shared.admin())
-              .whenComplete((answer, _) -> answer(client, answer));
+              .whenCompleteAsync((answer, _) -> answer(client, answer, goesOn), client.eventLoop());
     } else {
       refuse(client);
     }
   }
 
-  private static void answer(Channel client, Bytes answer) {
+  private void answer(Channel client, Bytes answer, boolean goesOn) {
     if (answer == null) {
       refuse(client);
       return;
     }
     byte[] head = ("$" + answer.length() + "\r\n").getBytes(US_ASCII);
-    end(client, Unpooled.wrappedBuffer(head, answer.unwrap(), "\r\n".getBytes(US_ASCII)));
+    ByteBuf reply = Unpooled.wrappedBuffer(head, answer.unwrap(), "\r\n".getBytes(US_ASCII));
+    if (goesOn) {
+      identified = true;
+      decided = false;
+      goOnAfter(reply, client);
+    } else {
+      end(client, reply);
+    }
   }
 
   private static void end(Channel client, ByteBuf lastWords) {
