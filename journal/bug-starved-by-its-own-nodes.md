@@ -20,7 +20,7 @@ The cores are those of the last such window, and each of these ends just after t
 **Wrong guesses.**
 
 - *Batch jobs take the cores.* Beside three busy loops at a batch job's priority, the test got at least 2.0 cores in every sample in which more than three threads waited.
-- *The hypervisor takes them.* It does take time from this machine, but in nine busy minutes never more than 17% of three neighbouring cores for 4.5 s.
+- *The hypervisor takes them.* It does take time from this machine, but in a busy hour never more than 25% of three neighbouring cores for 4.5 s.
 
 **The fix.** `CpuUsage` reads each process's own time and that of the children which it has reaped, so nothing is lost when a thread or a process ends. The detector has a thread of its own,
 since a long sample could also hide a true starvation in its average. The limits are unchanged. A finding now gives the numbers, with the hypervisor's share, so the next one will explain itself.

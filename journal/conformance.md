@@ -114,3 +114,8 @@ it, and its model passed with 0 messages. The test demands some of every model.
 Since the fix of B230, a transfer first asks each shard that has long been silent for an id, all under one name. A parent and its child have one model, which took two such look-ups for copies of one.
 The recording was not kept, so this is from the message and the code. `ForgottenIdRecordingTest` has the same shape on one shard.
 The model now names a read by its slot if its name is taken. The answers that it allows for each are as before. 287bd4cc did that for look-ups alone, and was replaced by this more general rule.
+
+## A search for CI's failure
+
+The failure of `ConformTest.aClusterWithDataConformsThroughAKillASplitAndAMove` at f56b0492 is still unexplained. That commit had the fix of B196, and lacked that of B230, so it was neither the stored seals nor the look-ups above.
+The test passed 5 runs of 5, most of them on cores that it shared with another cluster or a build. So did 10 runs of its scene with two splits, two moves, and a random node paused for up to 2.5 s every few seconds.
