@@ -153,8 +153,7 @@ public final class ScaleChecks implements Suite {
   private static boolean nobodyWaitsForNothing(View view) {
     for (Ref<?> machine : view.changed()) {
       if (view.at(machine, Object.class) instanceof Participant it
-          && !it.reservesFunds()
-          && it.status().waiting() > 0
+          && it.status().waiting() != it.waitersBehindReservations()
           && it.status().undecided() == 0) {
         return false;
       }

@@ -62,10 +62,7 @@ class DuplicateIdTest {
       cluster.resume(0);
       cluster.resume(2);
 
-      for (Instant end = Instant.now().plus(OBSERVATION); Instant.now().isBefore(end); ) {
-        assertThat(call(cluster, 0, "GET", "k")).matches(Reply::asksAgain);
-        assertThat(call(cluster, 2, "GET", "k")).matches(Reply::asksAgain);
-      }
+      assertNeitherAnswers(cluster);
 
       cluster.resume(1);
       cluster.awaitHealthy();
@@ -74,6 +71,64 @@ class DuplicateIdTest {
       load.awaitCommits();
       assertThat(call(cluster, 0, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
       load.stopAndAudit();
+    }
+  }
+
+  /** The same by default: node 2 has lost its vote meanwhile, and does not know it. */
+  @ParameterizedTest
+  @EnumSource
+  void norDoesItMakeAQuorumWithADemotedMember(Folder folder) throws Exception {
+    try (var cluster = TestCluster.start(dir, NODES, 1)) {
+      set(cluster, "old");
+      cluster.pause(0);
+      LocalCluster replaced = withNodeZeroElsewhere(cluster, folder);
+      try {
+        replaced.start(0);
+        await(replaced, Status::allHealthy);
+        long before = demotions(replaced);
+        cluster.pause(2);
+        int groups = 2;
+        await(replaced, _ -> demotions(replaced) >= before + groups);
+        set(cluster, "new");
+        long replacement = replaced.process(0).orElseThrow().pid();
+        cluster.pause(1);
+        TestCluster.signal("STOP", replacement);
+        cluster.resume(0);
+        cluster.resume(2);
+
+        assertNeitherAnswers(cluster);
+
+        cluster.kill(0);
+        cluster.resume(1);
+        TestCluster.signal("CONT", replacement);
+        await(replaced, Status::allHealthy);
+        try (var client = cluster.connect(2)) {
+          assertThat(PlacementTest.insist(client, "GET", "k")).isEqualTo(new Reply.Bulk("new"));
+        }
+      } finally {
+        replaced.kill(List.of(0));
+      }
+    }
+  }
+
+  private static void assertNeitherAnswers(TestCluster cluster) throws IOException {
+    for (Instant end = Instant.now().plus(OBSERVATION); Instant.now().isBefore(end); ) {
+      assertThat(call(cluster, 0, "GET", "k")).matches(Reply::asksAgain);
+      assertThat(call(cluster, 2, "GET", "k")).matches(Reply::asksAgain);
+    }
+  }
+
+  /** Without those by node 2, which cannot tell of them while it is paused. */
+  private static long demotions(LocalCluster cluster) {
+    return cluster.survey().reports().values().stream()
+        .filter(report -> report.id() != 2)
+        .mapToLong(report -> report.marks().getOrDefault("member demoted", 0L))
+        .sum();
+  }
+
+  private static void set(TestCluster cluster, String value) throws IOException {
+    try (var client = cluster.connect(1)) {
+      assertThat(PlacementTest.insist(client, "SET", "k", value)).isEqualTo(new Reply.Status("OK"));
     }
   }
 
