@@ -35,6 +35,7 @@ import dev.piecewise.store.admin.StatusCommand;
 import dev.piecewise.store.admin.UpCommand;
 import dev.piecewise.store.admin.UpgradeCommand;
 import dev.piecewise.store.admin.WitnessCommand;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -89,6 +90,8 @@ public final class Piecewise {
   private Piecewise() {}
 
   public static void main(String[] arguments) {
+    // Other programs read its numbers, and operators paste the commands that it suggests.
+    Locale.setDefault(Locale.ROOT);
     System.exit(commandLine().execute(arguments));
   }
 

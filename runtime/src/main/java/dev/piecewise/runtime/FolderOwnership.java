@@ -89,7 +89,12 @@ public record FolderOwnership(Path folder, String owner) {
       }
       String other = claim.substring(FORMAT.length());
       if (!other.equals(owner)) {
-        throw new StartRefused(folder + " belongs to " + other + ", not " + owner + ".");
+        String hint =
+            (other + owner).contains("\uFFFD")
+                ? " One of these names was not text in its locale: set LC_ALL as it was at the"
+                    + " founding."
+                : "";
+        throw new StartRefused(folder + " belongs to " + other + ", not " + owner + "." + hint);
       }
     }
     mend();

@@ -8,6 +8,7 @@ import dev.piecewise.store.server.feed.CursorExpired;
 import dev.piecewise.store.server.feed.FeedCursor;
 import dev.piecewise.store.server.feed.FeedProtocol;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.node.LocalizedIdentities;
 import dev.piecewise.store.server.node.TopologyReport;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -120,7 +121,11 @@ public final class FeedCommand implements Callable<Integer> {
     return Optional.ofNullable(after)
         .map(
             text ->
-                FeedCursor.parse(text.replace("\uFEFF", "").strip(), config.identity())
+                LocalizedIdentities.of(config)
+                    .flatMap(
+                        identity ->
+                            FeedCursor.parse(text.replace("\uFEFF", "").strip(), identity).stream())
+                    .findFirst()
                     .orElseThrow(
                         () ->
                             new Exit(

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -17,6 +18,8 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    // Other programs read its numbers, and operators paste the commands that it suggests.
+    Locale.setDefault(Locale.ROOT);
     System.setErr(new NonBlockingLog(System.err));
     Runtime.getRuntime().addShutdownHook(new Thread(System.err::close));
     System.exit(CommandLines.of(new NodeMain()).execute(arguments));

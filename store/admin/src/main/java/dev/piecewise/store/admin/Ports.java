@@ -31,7 +31,7 @@ public final class Ports {
 
   /** Each node has a loopback address of its own for peers, which a packet filter can cut off. */
   static Member member(int id, int firstPort, boolean coordinatorOnly) {
-    String host = "127.0.%d.%d".formatted(1 + id / HOSTS_PER_SUBNET, 1 + id % HOSTS_PER_SUBNET);
+    String host = "127.0." + (1 + id / HOSTS_PER_SUBNET) + "." + (1 + id % HOSTS_PER_SUBNET);
     return new Member(
             new Address("127.0.0.1", firstPort + id),
             new Address(host, firstPort + PEER_PORT_DISTANCE),

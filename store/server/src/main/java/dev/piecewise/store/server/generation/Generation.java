@@ -2,6 +2,7 @@ package dev.piecewise.store.server.generation;
 
 import dev.piecewise.machine.Require;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +42,9 @@ public record Generation(long id, List<Long> ancestors) {
 
   /** As logs and subcommands print it. */
   public static String nameOf(long id) {
-    return id == FIRST.id ? "0" : "%d-%010x".formatted(countOf(id), id % (1L << RANDOM_BITS));
+    return id == FIRST.id
+        ? "0"
+        : String.format(Locale.ROOT, "%d-%010x", countOf(id), id % (1L << RANDOM_BITS));
   }
 
   Generation followedBy(long next) {

@@ -85,6 +85,7 @@ public final class ClusterBootstrap {
   public Optional<ClusterConfig> run(boolean askPeers, BooleanSupplier cancelled)
       throws InterruptedException {
     try {
+      LocalizedIdentities.respell(config, id, folder);
       Optional<ClusterBinding> stored = stored();
       if (stored.isPresent() && config.founders().contains(id)) {
         JitWarmup.runIfNewAndLarge(config, folder);

@@ -375,7 +375,12 @@ public record ClusterConfig(
   /** The part of the identity that two foundings from one description share. */
   String layout() {
     // The founding chart also lists the nodes that only coordinate.
-    return "%s/%d-shards/%08x".formatted(name, shards, Objects.hash(founders(), foundingNodes()));
+    return layout(Integer.toString(shards));
+  }
+
+  String layout(String shardsInDigits) {
+    return "%s/%s-shards/%08x"
+        .formatted(name, shardsInDigits, Objects.hash(founders(), foundingNodes()));
   }
 
   static void require(boolean holds, String complaint) {
