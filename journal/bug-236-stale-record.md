@@ -17,6 +17,9 @@
 **Cost.** A power cut while the share is out, or takes over 2 s for a write, needs `resume`. Each node makes, syncs and deletes one empty file a second on the share, and lists a folder with a file for each node four times a second. That grows with the square of the nodes. By arithmetic, not measurement: 3 nodes read about 50 entries a second, 48 read 9,000, and 768 make 768 synced files and 3,072 listings, which read 2.4 million entries, or some 350 MB.
 Before, 768 nodes made one file and 768 listings of one entry. An ordinary share is unlikely to carry that. Leases would then fall back on pings between all pairs, and a power cut would need `resume`. A folder for each node would make it linear.
 
+An independent test showed two more costs. A second orderly stop during the share's outage needed `resume`, which is fixed. The other stays: if one node loses its peers and the share some seconds before it dies, an election from disks that needs it waits for `resume`.
+It could count as a lost log for that one election, but a log that is lost stays so, and most of them would then need `recover`.
+
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
 
 **Tests.** `StaleRecordTest`, the cases marked B236 in `RestartCheckTest`, and the check `placement.old-disks.stale-record`.

@@ -14,9 +14,12 @@
 **What failed.** The first fix passed the bug's script, and failed `LeaseTest`. Once the clones fall silent, the originals' own directory gave both the record back, by the rule for one replaced process. I had assumed that this makes their logs lost, but a replica that is trusted ignores that notice.
 So the directory now gives nothing back while it hears two replaced processes. To restart a replaced process at once was rejected: it would take the record, and the two would restart each other for ever.
 
+An independent test of that fix then showed two more losses. Originals that woke 8 s apart each took the record back, with trusted replicas. So a process that outlives its replacement now restarts, which makes its logs lost.
+And once the clones had been removed, the witness had no start of their ids. So a node that has been away also looks whether the record has removed it.
+
 **Cost.** After a reboot without an orderly stop, an election from disks comes about 5 s later. It needs the witness even if the directory serves, or else `resume`.
 
-**What is left.** By reading, and not shown: originals that never reach the witness, yet reach every other node at the addresses that their clones have; and two originals that meet a serving directory one after the other, once their clones are dead.
+**What is left.** By reading, and not shown: originals that never reach the witness, yet reach every other node at the addresses that their clones have.
 A copy of a machine's memory has the same start as its original, and nothing tells the two apart.
 
 **Tests.** `LeaseTest.aMajorityThatHasBeenReplacedAnswersNothingEvenThroughAnotherNode`, the cases marked B237 in `RestartCheckTest`, `WitnessWriterTest` and `WitnessPollerTest`, and the check `placement.old-disks.stale-record`.

@@ -183,6 +183,11 @@ public final class NodeAgent implements Machine<Object> {
         restartCheck.problem());
   }
 
+  /** See {@link RestartCheck#mustRestart}. */
+  public boolean mustRestart() {
+    return restartCheck != null && restartCheck.mustRestart();
+  }
+
   /** See {@link RestartCheck#lacksOnlyProofOfDisk}. */
   public boolean lacksOnlyProofOfDisk() {
     return restartCheck != null && restartCheck.lacksOnlyProofOfDisk();

@@ -55,6 +55,7 @@ final class RestartCheck {
   private boolean hasRecentTopology;
   private boolean hasComparedWithDirectory;
   private boolean isLogged;
+  private boolean mustRestart;
   private boolean isOfAnotherHistory;
 
   /** Whether this start is in the witness, or need not be. */
@@ -159,6 +160,10 @@ final class RestartCheck {
     if (isLogged && marks.covers(logged.stream().toList())) {
       return;
     }
+    if (rules.recordsEveryMark() && logged.filter(this::isOfALaterStart).isPresent()) {
+      mustRestart = true;
+      return;
+    }
     // If it was logged, another process with this node's id has taken the record since.
     isLogged = false;
     compareUnlessStale(logged.stream().toList(), context);
@@ -167,6 +172,17 @@ final class RestartCheck {
       isLogged = true;
       marks.onLogged();
     }
+  }
+
+  private boolean isOfALaterStart(DiskMark mark) {
+    return marks.durable().filter(own -> own.serial() < mark.serial()).isPresent();
+  }
+
+  /**
+   * Whether this process has outlived its replacement. Only a start makes its logs count as lost.
+   */
+  boolean mustRestart() {
+    return mustRestart;
   }
 
   private void compareUnlessStale(List<DiskMark> onRecord, Context context) {

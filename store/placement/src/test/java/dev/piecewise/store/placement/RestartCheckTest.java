@@ -400,6 +400,24 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  /** B237. A replica that is trusted would ignore that its disk is old. */
+  @Test
+  void aProcessThatOutlivesItsReplacementRestartsBeforeItTakesTheRecordBack() {
+    node.rules = RestartRules.AFTER_A_CRASH;
+    node.restart();
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    var replacement = Optional.of(new DiskMark(DrivenNode.ID, 50, 77, 9));
+    hearDirectory(replacement);
+    node.pass(1);
+    assertThat(node.reported().orElseThrow().serial()).isLessThan(50);
+
+    node.restart();
+    hearDirectory(replacement);
+    hearDirectory(node.reported());
+    assertLostAndThenListed();
+  }
+
   private void outwaitTheLease() {
     node.rules = RestartRules.AFTER_AN_UNKNOWN_END;
     node.restart();

@@ -40,8 +40,10 @@ class WitnessTest {
       cluster.awaitHealthy();
       set(cluster, 1, "k", "saved");
 
-      ALL.forEach(cluster::terminate);
-      ALL.forEach(cluster::start);
+      for (int stop = 0; stop < 2; stop++) {
+        ALL.forEach(cluster::terminate);
+        ALL.forEach(cluster::start);
+      }
       Status status = awaitWaiting(cluster);
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`");
       assertNeverAnswers(cluster.connect(0), "k");

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.generation;
 
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -95,6 +96,15 @@ public final class WitnessPoller {
     boolean opens = isSame || wasAway || before == null;
     Optional<WitnessRecord> record = opens ? forwarding.recordIn(folder) : Optional.empty();
     record.ifPresent(it -> it.marks().forEach(mark -> onMark.accept(mark, name.generation())));
+    if (wasAway && record.isPresent()) {
+      // A removed node's marks are dropped, so its removal stands for a start that none can follow.
+      record.get().topology().members().stream()
+          .filter(member -> member.role() == ClusterMember.Role.REMOVED)
+          .forEach(
+              member ->
+                  onMark.accept(
+                      new DiskMark(member.id(), Long.MAX_VALUE, 0, 0), name.generation()));
+    }
     var now = new Sighting(name, opens, record.flatMap(it -> it.successorOf(witness)));
     sightings.put(witness, now);
     return now;

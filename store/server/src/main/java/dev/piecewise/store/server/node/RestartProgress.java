@@ -18,6 +18,11 @@ record RestartProgress(Node node) {
     return holds(agent(it -> it.status().informed()));
   }
 
+  /** Likewise. */
+  boolean mustRestart() {
+    return holds(agent(NodeAgent::mustRestart));
+  }
+
   /**
    * The record does not vouch for this disk, but peers that kept running do: each replica has been
    * brought up to date by a leader.

@@ -21,6 +21,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
+import dev.piecewise.store.placement.RestartRules;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.replication.Replication;
 import dev.piecewise.store.server.frontend.RespServer;
@@ -67,6 +68,7 @@ public final class StoreNode implements AutoCloseable {
   private final ClusterConfig config;
   private final Path folder;
   private final RunMarker runMarker;
+  private final RestartRules restartRules;
   private final NodeWiring nodeWiring;
   private final Codec codec = NodeWiring.codec();
   private final Monitor monitor = new Monitor();
@@ -93,7 +95,8 @@ public final class StoreNode implements AutoCloseable {
     this.folder = folder.toAbsolutePath().normalize();
     this.storedWitness = WitnessLocation.storedIn(folder);
     this.runMarker = new RunMarker(this.folder);
-    this.nodeWiring = new NodeWiring(config, id, storedWitness, runMarker.restartRules());
+    this.restartRules = runMarker.restartRules();
+    this.nodeWiring = new NodeWiring(config, id, storedWitness, restartRules);
     // No machine runs before the founding is known.
     this.witnessAccess =
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
@@ -356,7 +359,7 @@ public final class StoreNode implements AutoCloseable {
     node.restrict(Set.copyOf(NodeWiring.interfaces()), () -> false);
     generations.close();
     try {
-      if (new RestartProgress(node).hasPassed()) {
+      if (restartRules.equals(RestartRules.AFTER_A_STOP) || new RestartProgress(node).hasPassed()) {
         runMarker.onStop();
       }
     } catch (IOException _) {
@@ -366,7 +369,11 @@ public final class StoreNode implements AutoCloseable {
 
   void noteRestart() throws IOException {
     var restart = new RestartProgress(node);
-    if (restart.hasPassed()) {
+    if (restart.mustRestart()) {
+      onFailure.accept(
+          new HistoryAbandoned(
+              "Another process has run with this node's id, so its disk is out of date."));
+    } else if (restart.hasPassed()) {
       runMarker.onPassed();
     } else {
       restart.resumeIfCaughtUp();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.runtime.disk.DurableFiles;
+import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -159,6 +160,23 @@ class WitnessPollerTest {
 
       lease.onOwnMark(new DiskMark(0, 3, 11, 1));
       assertThat(lease.isHeld()).isTrue();
+    }
+  }
+
+  /** B237. */
+  @Test
+  void soDoesTheRemovalOfItsIdDuringAPause() throws Exception {
+    try (var renewer = renewer(uptime::get)) {
+      lease.onOwnMark(new DiskMark(0, 1, 11, 0));
+      var removed =
+          new ClusterMember(
+              0, 1, new ClusterMember.Addresses("a:1", "a:2"), ClusterMember.Role.REMOVED);
+      var record = new WitnessRecord(1, new Topology(1, List.of(removed), List.of()), List.of());
+      witness.write(0, 1, Bytes.wrap(CODEC.encode(record)));
+      pause();
+      renewer.start();
+      await(lease::isReplaced);
+      assertThat(isHeldAfterAPause(renewer)).isFalse();
     }
   }
 
