@@ -41,3 +41,5 @@ The cost is that wait, on a new machine, and at every start of a container with 
 
 Still left: the whole old machine comes back, or most nodes' old folders do. That is byte for byte a restart of the first cluster, which no second founding has touched. To stop it, every restart would need an operator.
 A node that joined also still goes by its witness, since its description may list only nodes that are gone.
+
+An independent test showed a further cost, which stays: the wait counts the description's nodes, so a founder whose fellows have been replaced needs the operator, unless its description says so.
