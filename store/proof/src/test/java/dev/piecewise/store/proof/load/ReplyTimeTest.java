@@ -95,7 +95,7 @@ class ReplyTimeTest {
   @Test
   void norIsItRefusedForTheTransactionsBehindIt() {
     var scene = new Scene(0, 0);
-    scene.voteMicros = _ -> 80_000;
+    scene.voteMicros = _ -> 300_000;
     scene.send(Scene.addTo(keyOf(0), Stream.of(keyOf(0))));
     scene.send(Scene.read(Stream.of(keyOf(0), keyOf(0, "b"))));
     for (int later = 0; later < 2_000; later++) {
