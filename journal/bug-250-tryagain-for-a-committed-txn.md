@@ -10,6 +10,6 @@
 
 **Not chosen.** Answering every refused `TXN` with `-INDOUBT` closes that gap. But it breaks those promises, and no client could learn any more that a payment was not made.
 
-**Cost.** A read for each such refusal, which comes up to 0.3 s later.
+**Cost.** A read for each such refusal, which comes up to 0.3 s later. A first copy may now get `-INDOUBT` too. After a pause of 22 s under load, the outside check of the promises counted 1,439 of 4,781 commands as run, since it takes any reply but a refusal for that. Those that it showed were such `TXN`s.
 
 **Test.** `RefusalLookUpsTest`.
