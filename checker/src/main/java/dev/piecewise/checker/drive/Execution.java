@@ -43,6 +43,14 @@ final class Execution implements Run {
   private int moves;
   private volatile Violation violation;
 
+  /** A driver's mistake, which ends the check even if the library catches it. Or null. */
+  private CompositionError misuse;
+
+  /** How many of the messages in flight the predicates are to take for lost. */
+  private int supposedLost;
+
+  private boolean inFlightWasRead;
+
   // The first step makes these, so that a factory which throws or hangs has a trace.
   private Driver driver;
   private View view;
@@ -156,6 +164,9 @@ final class Execution implements Run {
         view = new DriverView(driver, this);
       }
       sites.get(libraryAction.node).take(libraryAction, driver);
+      if (misuse != null) {
+        throw misuse;
+      }
       judge();
     } catch (CompositionError notTheLibrarys) {
       throw notTheLibrarys;
@@ -183,15 +194,45 @@ final class Execution implements Run {
     }
   }
 
+  /**
+   * A loss is no step, since it changes nothing but the count of messages in flight. So predicates
+   * that read the count are also asked about each state that losses lead to.
+   */
   private void judge() {
+    inFlightWasRead = false;
+    judgeState();
+    int losable =
+        inFlightWasRead && check.faults().network() == Faults.Network.LOSSY ? inFlight() : 0;
+    try {
+      for (supposedLost = 1; supposedLost <= losable; supposedLost++) {
+        judgeState();
+      }
+    } finally {
+      supposedLost = 0;
+    }
+  }
+
+  private void judgeState() {
     if (violation == null) {
       for (Condition invariant : check.invariants()) {
         if (!UserCallback.holds(invariant, view)) {
-          fail(Kind.INVARIANT, invariant.name(), "");
+          fail(
+              Kind.INVARIANT,
+              invariant.name(),
+              supposedLost == 0
+                  ? ""
+                  : "It breaks once the network loses "
+                      + supposedLost
+                      + " of the messages in flight.");
         }
       }
       coverage.visit(view);
     }
+  }
+
+  CompositionError noteMisuse(CompositionError error) {
+    misuse = error;
+    return error;
   }
 
   LibraryAction newMove(LibraryAction.Kind kind, int node, int from, Object what) {
@@ -232,7 +273,9 @@ final class Execution implements Run {
   }
 
   int inFlight() {
-    return sites.stream().mapToInt(simulatedNode -> simulatedNode.inbox.size()).sum();
+    inFlightWasRead = true;
+    return sites.stream().mapToInt(simulatedNode -> simulatedNode.inbox.size()).sum()
+        - supposedLost;
   }
 
   boolean isOnItsThread() {
@@ -258,7 +301,8 @@ final class Execution implements Run {
   @Override
   public int choose(int bound) {
     if (bound < 1 || chooser == null) {
-      throw new CompositionError("A choice needs a positive bound, and a step to be made in.");
+      throw noteMisuse(
+          new CompositionError("A choice needs a positive bound, and a step to be made in."));
     }
     int choice = chooser.applyAsInt(bound);
     choices.add(choice);

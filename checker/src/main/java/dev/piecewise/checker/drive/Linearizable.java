@@ -1,6 +1,7 @@
 package dev.piecewise.checker.drive;
 
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.step.ViolationFound;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ public final class Linearizable<S, O> {
 
   /** The model after some calls with answers, and some without. */
   private record Point<S>(S state, BitSet answered, BitSet unanswered) {}
+
+  /** What points have in common that may stand for each other. The state may be null. */
+  private record Progress(Object state, BitSet answered) {}
 
   private final Run run;
   private final String name;
@@ -73,6 +77,10 @@ public final class Linearizable<S, O> {
 
     /** It took effect, and gave this answer. */
     public void answered(Object given) {
+      noting(() -> judgeAnswer(given));
+    }
+
+    private void judgeAnswer(Object given) {
       end(() -> "answers " + given);
       answer = given;
       answers.add(this);
@@ -91,6 +99,10 @@ public final class Linearizable<S, O> {
 
     /** The library said that it had no effect, and never will. */
     public void refused() {
+      noting(this::judgeRefusal);
+    }
+
+    private void judgeRefusal() {
       end(() -> "is refused");
       if (explanation.unanswered.get(number) && !explainAfresh()) {
         run.fail(
@@ -112,6 +124,17 @@ public final class Linearizable<S, O> {
     }
   }
 
+  /** Calls end in callbacks, and a future or a library would swallow what those throw. */
+  private void noting(Runnable judgement) {
+    try {
+      judgement.run();
+    } catch (RuntimeException | Error thrown) {
+      Violation violation = ViolationFound.thrown(thrown, "the model of " + name, name).violation;
+      run.fail(violation.kind(), violation.promise(), violation.detail());
+      throw thrown;
+    }
+  }
+
   private boolean explainAfresh() {
     Point<S> found = explain(origin, new HashMap<>());
     explanation = found == null ? explanation : found;
@@ -119,7 +142,7 @@ public final class Linearizable<S, O> {
   }
 
   /** Depth first over the calls with answers; between them, as few of the others as will do. */
-  private Point<S> explain(Point<S> from, Map<List<Object>, List<BitSet>> seen) {
+  private Point<S> explain(Point<S> from, Map<Progress, List<BitSet>> seen) {
     int first = from.answered.nextClearBit(0);
     if (first == answers.size()) {
       return from;
@@ -162,10 +185,9 @@ public final class Linearizable<S, O> {
   /**
    * A point is no better than its like that has used up fewer calls. Else each would double them.
    */
-  private void addIfNew(
-      Point<S> point, List<Point<S>> points, Map<List<Object>, List<BitSet>> seen) {
+  private void addIfNew(Point<S> point, List<Point<S>> points, Map<Progress, List<BitSet>> seen) {
     List<BitSet> rivals =
-        seen.computeIfAbsent(List.of(point.state, point.answered), _ -> new ArrayList<>());
+        seen.computeIfAbsent(new Progress(point.state, point.answered), _ -> new ArrayList<>());
     if (rivals.stream().noneMatch(rival -> rival.stream().allMatch(point.unanswered::get))) {
       rivals.add(point.unanswered);
       points.add(point);

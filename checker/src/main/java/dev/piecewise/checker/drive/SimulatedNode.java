@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** One node of an execution: what waits for it, and its clock. */
@@ -143,7 +144,8 @@ final class SimulatedNode {
     public void schedule(String name, Duration delay, Runnable task) {
       if (execution.isOnItsThread()) {
         LibraryAction timer = move(Kind.TIMER, name, task);
-        timer.dueNanos = nanos + Math.max(0, delay.toNanos());
+        timer.dueNanos =
+            nanos + Math.clamp(TimeUnit.NANOSECONDS.convert(delay), 0, Long.MAX_VALUE - nanos);
         timers.add(timer);
       }
     }
@@ -151,7 +153,8 @@ final class SimulatedNode {
     @Override
     public void offer(String request, BooleanSupplier open, Runnable action) {
       if (requests.stream().anyMatch(other -> other.what.equals(request))) {
-        throw new CompositionError("A trace could not tell two requests to %s apart.", request);
+        throw execution.noteMisuse(
+            new CompositionError("A trace could not tell two requests to %s apart.", request));
       } else if (execution.isOnItsThread()) {
         requests.add(move(Kind.REQUEST, request, action));
         requests.getLast().open = open;

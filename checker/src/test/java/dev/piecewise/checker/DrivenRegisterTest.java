@@ -1,0 +1,97 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.violationOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.drive.Driver;
+import dev.piecewise.checker.drive.Host;
+import dev.piecewise.checker.drive.Library;
+import dev.piecewise.checker.drive.Linearizable;
+import dev.piecewise.checker.drive.Run;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A library that answers a write before it is copied, and never resends the copy. */
+class DrivenRegisterTest {
+  static final class Group implements Driver {
+    final String[] values = new String[2];
+    final Linearizable<String, String> register;
+    int requestsLeft;
+
+    Group(Run run, int requests, boolean modelThrows) {
+      requestsLeft = requests;
+      register =
+          new Linearizable<>(
+              run,
+              "a register",
+              null,
+              (state, operation) -> {
+                if (modelThrows) {
+                  throw new IllegalStateException(operation);
+                }
+                return operation.equals("read")
+                    ? new Linearizable.Effect<>(state, state)
+                    : new Linearizable.Effect<>("x", "ok");
+              });
+    }
+
+    @Override
+    public Node start(Host host) {
+      offer(host, "read", () -> values[host.node()]);
+      offer(
+          host,
+          "write",
+          () -> {
+            values[host.node()] = "x";
+            host.send(1 - host.node(), "x");
+            return "ok";
+          });
+      return (_, message) -> values[host.node()] = (String) message;
+    }
+
+    private void offer(Host host, String operation, Supplier<String> answer) {
+      host.offer(
+          operation,
+          () -> requestsLeft > 0,
+          () -> {
+            requestsLeft--;
+            var call = register.begin(operation);
+            var _ = CompletableFuture.completedFuture(answer.get()).thenAccept(call::answered);
+          });
+    }
+
+    boolean agrees() {
+      return Objects.equals(values[0], values[1]);
+    }
+  }
+
+  private static Check check(int requests, boolean modelThrows) {
+    return Check.named("test")
+        .drives(new Library("theirs", 2, run -> new Group(run, requests, modelThrows)));
+  }
+
+  @Test
+  void aStaleReadOfARegisterThatBeginsAsNullIsFound() {
+    assertThat(violationOf(check(2, false)).kind()).isEqualTo(Violation.Kind.REFINEMENT);
+  }
+
+  @Test
+  void aFutureDoesNotSwallowWhatTheModelThrows() {
+    assertThat(violationOf(check(1, true)).promise())
+        .isEqualTo("the model of a register throws IllegalStateException");
+  }
+
+  @Test
+  void aLostMessageIsNotInFlight() {
+    Check check =
+        check(1, false)
+            .invariant(
+                "they agree", view -> view.inFlight() > 0 || view.only(Group.class).agrees());
+    assertThat(check.faults(Faults.reordering()).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+    assertThat(violationOf(check.faults(Faults.lossy())).promise()).isEqualTo("they agree");
+  }
+}
