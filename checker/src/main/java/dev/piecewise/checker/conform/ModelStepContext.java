@@ -4,6 +4,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.ModelContext;
 import dev.piecewise.machine.Ref;
+import dev.piecewise.machine.SharedModel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,15 @@ final class ModelStepContext implements ModelContext {
   ModelStepContext(Ref<?> self, Chooser chooser) {
     this.self = self;
     this.chooser = chooser;
+  }
+
+  /** What it has sent, without what a model erases. */
+  List<Letter> sentAsSeenBy(SharedModel<?> model) {
+    return sent.stream()
+        .flatMap(
+            it ->
+                model.abstractionOf(it.message).map(message -> new Letter(it.to, message)).stream())
+        .toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -53,10 +54,21 @@ public final class SearchingValidator implements TraceValidator {
     if (!boundary.shows(recordedStep) || recordedStep.kind() == RecordedStep.Kind.STARTED) {
       return;
     }
+    Optional<RecordedStep> abstracted =
+        recordedStep.message() == null
+            ? Optional.of(recordedStep)
+            : candidates
+                .getFirst()
+                .model()
+                .abstractionOf(recordedStep.message())
+                .map(recordedStep::withMessage);
+    if (abstracted.isEmpty()) {
+      return;
+    }
     var next = new LinkedHashSet<ObjectSnapshot>();
     var allowed = new TreeSet<String>();
     try {
-      explore(recordedStep, next, allowed);
+      explore(abstracted.get(), next, allowed);
     } catch (UnexpectedInput rejection) {
       throw new ConformanceViolation(
           recordedStep, "The sender broke a promise: " + rejection.getMessage() + ".");
@@ -152,7 +164,7 @@ public final class SearchingValidator implements TraceValidator {
               options -> choose(options.size(), given, made, untried));
       var copy = (Candidate) state.thaw();
       step.accept(copy.model(), context);
-      all.add(new Outcome(copy, context.sent));
+      all.add(new Outcome(copy, context.sentAsSeenBy(copy.model())));
     }
     return all;
   }

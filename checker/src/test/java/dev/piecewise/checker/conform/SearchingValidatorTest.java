@@ -1,0 +1,55 @@
+package dev.piecewise.checker.conform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piecewise.machine.Actions;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.machine.Interface;
+import dev.piecewise.machine.SharedModel;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SearchingValidatorTest {
+  record Receipt(int order, long name) {}
+
+  private static final Interface<Integer> DESK = Interface.of("desk", Integer.class);
+  private static final Interface<Receipt> GUEST = Interface.of("guest", Receipt.class);
+
+  static final class Model implements SharedModel<Integer> {
+    @Override
+    public void receive(Integer order, Context context) {
+      context.send(GUEST.at(1), new Receipt(order, 1));
+    }
+
+    @Override
+    public void offer(Actions actions) {}
+
+    @Override
+    public void crashed(int node, Crash crash) {}
+
+    @Override
+    public Optional<Object> abstractionOf(Object message) {
+      return Optional.of(
+          message instanceof Receipt receipt ? new Receipt(receipt.order, 0) : message);
+    }
+  }
+
+  private static long explained(Receipt receipt) {
+    var validator =
+        new SearchingValidator("desk", new Boundary(DESK, List.of(DESK, GUEST)), new Model());
+    validator.follow(new RecordedStep(1, DESK.at(0), RecordedStep.Kind.TOOK, DESK.at(0), 7, 8));
+    validator.follow(
+        new RecordedStep(2, DESK.at(0), RecordedStep.Kind.SENT, GUEST.at(1), receipt, 16));
+    return validator.explained();
+  }
+
+  @Test
+  void itComparesAllButWhatTheModelErases() {
+    assertThat(explained(new Receipt(7, 4711))).isEqualTo(2);
+    assertThatThrownBy(() -> explained(new Receipt(8, 4711)))
+        .isInstanceOf(ConformanceViolation.class);
+  }
+}
