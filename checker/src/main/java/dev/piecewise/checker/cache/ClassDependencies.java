@@ -25,6 +25,8 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
 
   private static final Pattern IN_A_DESCRIPTOR = Pattern.compile("(?=L([\\w$/]+)[;<])");
 
+  private static final Pattern OF_THE_JDK = Pattern.compile("(javax?|jdk|com/sun|org/(xml|w3c))/");
+
   private static final Pattern LOOKUP =
       Pattern.compile(
           String.join(
@@ -48,6 +50,9 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
               "java/nio/(file|channels)/.*",
               "java/util/(zip/ZipFile|jar/JarFile)\\..*",
               "java/(net|sql|util/prefs|lang/management|lang/foreign)/.*",
+              // These open files and addresses that they are given by name.
+              "javax/(xml|imageio|sound|script|tools|naming|management|net|sql)/.*",
+              "(org/(xml|w3c)|java/(awt|rmi)|jdk|com/sun)/.*",
               "java/lang/IO\\.readln",
               "java/util/(Calendar\\.getInstance|(Locale|TimeZone)\\.getDefault)",
               "java/lang/(Strict)?Math\\.random",
@@ -74,7 +79,8 @@ record ClassDependencies(String hash, SortedSet<String> names, String lookup, St
             names.add(found.group(1));
           }
         }
-        case MemberRefEntry member when member.owner().asInternalName().startsWith("java/") -> {
+        case MemberRefEntry member
+            when OF_THE_JDK.matcher(member.owner().asInternalName()).lookingAt() -> {
           String call = member.owner().asInternalName() + "." + member.name();
           lookup = LOOKUP.matcher(call).matches() ? call : lookup;
           if (OUTSIDE_INPUT.matcher(call).matches()

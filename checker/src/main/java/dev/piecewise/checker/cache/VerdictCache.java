@@ -46,7 +46,7 @@ public final class VerdictCache {
 
   /** A pass of the same code that looked at least as hard, or looked everywhere. */
   public Optional<Remembered> recall(Check check, CodeFingerprints.Hash code, SearchEffort asked) {
-    return Stream.of(fileOf(check, code, "exhausted"), fileOf(check, code, nameOf(asked)))
+    return Stream.of(fileOf(check, code, exhaustedAt(asked)), fileOf(check, code, nameOf(asked)))
         .flatMap(file -> read(file).stream())
         .filter(it -> it.getProperty("key").equals(keyOf(check, code)))
         .filter(
@@ -81,9 +81,12 @@ public final class VerdictCache {
         }
       }
     } else if (result.verdict() == Verdict.EXHAUSTED) {
-      write(
-          fileOf(check, code, "exhausted"),
-          describe(result, code, SearchEffort.asDeclared(0), reached));
+      SearchEffort declared = SearchEffort.asDeclared(0);
+      Properties entry = describe(result, code, declared, reached);
+      write(fileOf(check, code, exhaustedAt(declared)), entry);
+      if (given.filter(SearchEffort::isTimed).isPresent()) {
+        write(fileOf(check, code, exhaustedAt(given.get())), entry);
+      }
     } else if (result.verdict() == Verdict.SAMPLED && given.isPresent()) {
       write(fileOf(check, code, nameOf(given.get())), describe(result, code, given.get(), reached));
     }
@@ -186,6 +189,14 @@ public final class VerdictCache {
 
   private static String keyOf(Check check, CodeFingerprints.Hash code) {
     return Hashes.of(List.of(check.name(), code.value()));
+  }
+
+  /**
+   * Against the clock, random runs go before an exhaustive search. They apply step rules and exceed
+   * its bounds, so only a search that made the same runs stands for it.
+   */
+  private static String exhaustedAt(SearchEffort effort) {
+    return effort.isTimed() ? "exhausted-" + nameOf(effort) : "exhausted";
   }
 
   private static String nameOf(SearchEffort searchEffort) {

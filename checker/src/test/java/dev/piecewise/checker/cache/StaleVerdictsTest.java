@@ -210,10 +210,18 @@ class StaleVerdictsTest {
   }
 
   @Test
-  void anExhaustedSearchCountsForAnySeedAndEffort() throws Exception {
+  void anExhaustedSearchCountsAgainstTheClockOnlyIfItMadeTheSameRandomRuns() throws Exception {
     Build build = build();
-    learn(build, build.check.search(Search.exhaustive(Bounds.standard())), Optional.empty());
-    assertThat(isRemembered(build, SearchEffort.timed(2, Duration.ofDays(1), 64, 1))).isTrue();
+    Check exhaustive = build.check.search(Search.exhaustive(Bounds.standard()));
+    SearchEffort aDay = SearchEffort.timed(2, Duration.ofDays(1), 64, 1);
+    learn(build, exhaustive, Optional.empty());
+    assertThat(isRemembered(build, SearchEffort.asDeclared(2))).isTrue();
+    learn(build, exhaustive, Optional.of(SearchEffort.asDeclared(2)));
+    learn(build, exhaustive, Optional.of(SearchEffort.timed(1, Duration.ofDays(1), 64, 1)));
+    assertThat(isRemembered(build, aDay)).isFalse();
+
+    learn(build, exhaustive, Optional.of(SearchEffort.timed(2, Duration.ofSeconds(1), 1, 9)));
+    assertThat(isRemembered(build, aDay)).isTrue();
   }
 
   @Test
@@ -267,6 +275,7 @@ class StaleVerdictsTest {
       strings = {
         "new Scanner(java.nio.file.Path.of(\"workload\"))",
         "new java.util.zip.ZipFile(\"workload\")",
+        "javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(\"a\")",
         "new Random()",
         "Math.random()"
       })

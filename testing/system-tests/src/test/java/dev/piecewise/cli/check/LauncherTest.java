@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.bugs.Bugs;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,27 +20,50 @@ class LauncherTest {
   @ParameterizedTest
   @ValueSource(strings = {"check", "replay", "view", "plant bug replay"})
   void assertStatementsCountAsTheyDoUnderJUnit(String verb, @TempDir Path root) throws Exception {
-    Path launcher =
-        Files.copy(
-            Bugs.root().resolve("piecewise"),
-            root.resolve("piecewise"),
-            StandardCopyOption.COPY_ATTRIBUTES);
+    install(root);
+    assertThat(launch(root, verb)).contains(" -ea ");
+  }
+
+  @Test
+  void anEditThatKeepsAnOldTimeStampIsBuilt(@TempDir Path root) throws Exception {
+    Path source = Files.createDirectories(root.resolve("shop/src/main")).resolve("Till.java");
+    FileTime longAgo = FileTime.fromMillis(1_000_000);
+    Files.setLastModifiedTime(Files.writeString(source, "int most = 1;"), longAgo);
+    install(root);
+    Files.setLastModifiedTime(root.resolve("cli/target/built"), FileTime.fromMillis(2_000_000));
+    assertThat(launch(root, "check")).doesNotContain("Building");
+    assertThat(launch(root, "check")).doesNotContain("Building");
+
+    Files.setLastModifiedTime(Files.writeString(source, "int most = 2;"), longAgo);
+    assertThat(launch(root, "check")).contains("Building");
+  }
+
+  private static void install(Path root) throws IOException {
+    Files.copy(
+        Bugs.root().resolve("piecewise"),
+        root.resolve("piecewise"),
+        StandardCopyOption.COPY_ATTRIBUTES);
     Files.createFile(Files.createDirectories(root.resolve("cli/target")).resolve("built"));
     Files.writeString(root.resolve("release"), "JAVA_VERSION=\"25\"\n");
     Path bin = Files.createDirectory(root.resolve("bin"));
-    for (String tool : new String[] {"java", "javac"}) {
+    for (String tool : new String[] {"java", "javac", "mvn"}) {
       Files.setPosixFilePermissions(
           Files.writeString(bin.resolve(tool), "#!/bin/sh\necho \"$@\"\n"),
           PosixFilePermissions.fromString("rwx------"));
     }
+  }
+
+  private static String launch(Path root, String verb) throws Exception {
+    Path launcher = root.resolve("piecewise");
     var command =
         new ProcessBuilder("sh", "-c", "exec \"$0\" " + verb, launcher.toString())
             .redirectErrorStream(true);
     command.environment().put("JAVA_HOME", root.toString());
+    command.environment().merge("PATH", root.resolve("bin") + ":", (rest, bin) -> bin + rest);
     Process process = command.start();
     String arguments = new String(process.getInputStream().readAllBytes(), UTF_8);
 
     assertThat(process.waitFor()).as(arguments).isZero();
-    assertThat(arguments).contains(" -ea ");
+    return arguments;
   }
 }
