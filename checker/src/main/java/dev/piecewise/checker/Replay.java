@@ -7,8 +7,8 @@ import java.util.Optional;
  *
  * @param step the number, from 1, of the last step that was tried
  * @param violation what went wrong this time, which after a change of code may be something new
- * @param holds whether the run came just as before to its last step, took it, and broke nothing.
- *     Any other run without a violation may merely have missed the bug
+ * @param holds whether the run came just as before to its last step, took it with the same choices,
+ *     and broke nothing. Any other run without a violation may merely have missed the bug
  * @param report the steps and the outcome, for people
  */
 public record Replay(

@@ -28,7 +28,13 @@ public interface Suite {
 
   /** It may also build checks that are not listed. Those run only by their full names. */
   default Optional<Check> find(String name) {
-    return Optional.ofNullable(byName(checks()).get(name));
+    return Optional.ofNullable(byName(checks()).get(name))
+        .or(
+            () ->
+                plans().stream()
+                    .flatMap(plan -> plan.checks().stream())
+                    .filter(check -> check.name().equals(name))
+                    .findFirst());
   }
 
   /**

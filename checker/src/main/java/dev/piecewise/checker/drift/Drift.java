@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Tells whether a violation is the fault of real code, or of a model that has drifted from it. */
 public final class Drift {
@@ -139,6 +140,17 @@ public final class Drift {
       concretizedCheck = next.get().after();
     }
     return concretizedCheck.safety();
+  }
+
+  /** The check of a trace, if it is a suite's own, or one of those with real pieces put back. */
+  public static Optional<Check> findIn(Suite suite, String name) {
+    Matcher derived = CAST_NAME.matcher(name);
+    return derived.matches()
+        ? suite
+            .find(derived.group(1))
+            .flatMap(
+                _ -> find(name, Stream.concat(Stream.of(suite), Suite.all().stream()).toList()))
+        : suite.find(name);
   }
 
   /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */

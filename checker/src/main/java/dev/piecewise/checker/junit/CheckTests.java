@@ -8,9 +8,11 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.agent.NondeterminismDetector;
+import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.plant.Patch;
 import dev.piecewise.checker.plant.PlantedReplay;
+import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import dev.piecewise.checker.visualize.TraceFrames;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,8 +37,8 @@ public final class CheckTests {
   private CheckTests() {}
 
   /**
-   * A test for each plan, and for each check that is prompt or not on request. Inconclusive is a
-   * failure.
+   * A test for each plan, and for each check that is in a plan, prompt or not on request.
+   * Inconclusive is a failure.
    *
    * <p>If the system property {@code piecewise.replay} names a trace, the only test is to run that
    * again. With {@code piecewise.view} it is to draw the trace, as a page beside it.
@@ -52,23 +54,36 @@ public final class CheckTests {
     String asked = System.getProperty(REPLAY, System.getProperty(VIEW));
     if (asked != null) {
       return Stream.of(
-          DynamicTest.dynamicTest("the trace " + asked, () -> open(Path.of(asked), listed)));
+          DynamicTest.dynamicTest("the trace " + asked, () -> open(Path.of(asked), suite)));
     }
+    List<Plan> plans = NondeterminismDetector.watch(suite::plans).value();
+    var running = new LinkedHashMap<>(listed);
+    running
+        .values()
+        .removeIf(check -> check.occasion() == Check.Occasion.ON_REQUEST && !check.isPrompt());
+    plans.stream()
+        .flatMap(plan -> plan.checks().stream())
+        .forEach(
+            check -> running.putIfAbsent(check.name(), listed.getOrDefault(check.name(), check)));
+    List<Check> checks = List.copyOf(running.values());
     return Stream.concat(
-        suite.plans().stream()
+        plans.stream()
             .map(
-                plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> verify(plan, listed))),
-        listed.values().stream()
-            .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST || check.isPrompt())
+                plan -> DynamicTest.dynamicTest("plan " + plan.name(), () -> verify(plan, checks))),
+        checks.stream()
             .map(
                 check ->
                     DynamicTest.dynamicTest(
                         check.name(), () -> assertPasses(check, options.suite(suite.getClass())))));
   }
 
-  private static void open(Path file, Map<String, Check> listed) throws IOException {
-    String name = TraceFile.read(file).check();
-    Check check = listed.get(name);
+  private static void open(Path file, Suite suite) throws IOException {
+    Trace trace = TraceFile.read(file);
+    String name = trace.check();
+    Check check = Drift.findIn(suite, name).orElse(null);
+    Assertions.assertFalse(
+        check == null && trace.suite().equals(suite.getClass().getName()),
+        "the trace is of this suite, which no longer has the check " + name);
     Assumptions.assumeTrue(check != null, "this suite has no check " + name);
     if (System.getProperty(VIEW) != null) {
       Assertions.assertTrue(
@@ -86,16 +101,12 @@ public final class CheckTests {
     }
   }
 
-  /** A plan may also rest on the checks of other suites, which have tests of their own. */
-  private static void verify(Plan plan, Map<String, Check> listed) {
-    var running = new HashMap<>(listed);
-    plan.checks().forEach(check -> running.putIfAbsent(check.name(), check));
+  private static void verify(Plan plan, List<Check> running) {
     // This takes seconds, but it calls factories, which may never return.
     Assertions.assertTimeoutPreemptively(
         Duration.ofMinutes(5),
         () ->
-            NondeterminismDetector.watch(
-                () -> new AssumeGuaranteeRules(plan).verifyFor(List.copyOf(running.values()))));
+            NondeterminismDetector.watch(() -> new AssumeGuaranteeRules(plan).verifyFor(running)));
   }
 
   public static Result assertPasses(Check check, Options options) {
@@ -125,8 +136,7 @@ public final class CheckTests {
   private static void assertFixed(Suite suite, Path file) throws IOException, InterruptedException {
     String name = TraceFile.read(file).check();
     Replay replay =
-        suite
-            .find(name)
+        Drift.findIn(suite, name)
             .orElseThrow(() -> new AssertionError("the suite has no check " + name))
             .replayStored(file);
     Assertions.assertTrue(replay.violation().isEmpty(), replay::report);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.Suite;
+import dev.piecewise.checker.drift.Drift;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
 import java.io.IOException;
@@ -73,7 +74,8 @@ public record PlantedReplay(boolean caught, String report) {
     constructor.setAccessible(true);
     Path file = Path.of(arguments[1]);
     Trace trace = TraceFile.read(file);
-    Replay replay = constructor.newInstance().find(trace.check()).orElseThrow().replayStored(file);
+    Replay replay =
+        Drift.findIn(constructor.newInstance(), trace.check()).orElseThrow().replayStored(file);
     System.out.println(replay.report());
     boolean caught =
         replay.violation().filter(it -> it.headline().contains(trace.headline())).isPresent();

@@ -18,6 +18,7 @@ public final class ReplayComparison {
   private int step;
   private boolean anyTaken;
   private boolean allTaken = true;
+  private boolean sameChoices = true;
   private int divergedAt;
   private String divergence;
 
@@ -48,6 +49,8 @@ public final class ReplayComparison {
   }
 
   public void compare(Trace.Entry before, Trace.Entry now) {
+    // A choice that is new may have taken the answer that led to the bug.
+    sameChoices &= now.choices().isEmpty() || now.choices().equals(before.choices());
     if (!matching.isSame(before, now)) {
       diverge("it now goes like this:\n" + now.text(step).stripTrailing());
     }
@@ -93,7 +96,8 @@ public final class ReplayComparison {
     report.append('\n').append(divergence == null ? sentence : divergence);
     report.append(divergence != null && undecided ? "\n" + sentence : "");
     boolean held = outcome == Replay.Outcome.HELD;
-    boolean strayed = divergence != null && (!allTaken || divergedAt < trace.entries().size());
+    boolean strayed =
+        divergence != null && (!allTaken || !sameChoices || divergedAt < trace.entries().size());
     if (held && strayed) {
       report.append(
           "\n"

@@ -8,9 +8,12 @@ import dev.piecewise.checker.CompositionError;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.Suite;
 import dev.piecewise.checker.junit.CheckTests;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,18 @@ class StorePlanTest {
 
   @TestFactory
   Stream<DynamicTest> thePlanAddsUpAndTheControlsHold() {
-    return CheckTests.of(new StorePlan()).filter(test -> !test.getDisplayName().equals(HUGE));
+    // The suites of the components run their own checks, each in its module.
+    Set<String> elsewhere =
+        Suite.all().stream()
+            .filter(suite -> !(suite instanceof StorePlan))
+            .flatMap(suite -> suite.checks().stream())
+            .filter(check -> check.occasion() != Check.Occasion.ON_REQUEST)
+            .map(Check::name)
+            .collect(Collectors.toSet());
+    return CheckTests.of(new StorePlan())
+        .filter(
+            test ->
+                !test.getDisplayName().equals(HUGE) && !elsewhere.contains(test.getDisplayName()));
   }
 
   @TestFactory
