@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Whether some votes stay true, and leave the same contents, whichever of them commit and in
@@ -59,18 +60,28 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
       return holdsAtTheExtremes(writers);
     }
     // One writer alone nearly always settles it, so the subsets of many are hardly ever tried.
-    return writers.stream().allMatch(it -> holdsForEverySubsetOf(List.of(it)))
-        && holdsForEverySubsetOf(writers);
+    List<Integer> places = placesOfWriters();
+    return places.stream().allMatch(it -> holdsForEverySubsetOf(List.of(it)))
+        && holdsForEverySubsetOf(places);
   }
 
-  private boolean holdsForEverySubsetOf(List<HeldVote> writers) {
+  /** A vote is known by its place, since those of two attempts may be equal. */
+  private List<Integer> placesOfWriters() {
+    return IntStream.range(0, votes.size())
+        .filter(at -> votes.get(at).mayWrite(key))
+        .boxed()
+        .toList();
+  }
+
+  private boolean holdsForEverySubsetOf(List<Integer> writers) {
     // Bit k of an index says that writer k has committed.
     var after = new ArrayList<VersionedValue>(List.of(contents.cell(key)));
     for (int done = 1; done >> writers.size() == 0; done++) {
       VersionedValue versionedValue = null;
       for (int last = 0; last < writers.size(); last++) {
         if ((done >> last & 1) == 1) {
-          VersionedValue reached = committing(writers.get(last), after.get(done ^ (1 << last)));
+          VersionedValue reached =
+              committing(votes.get(writers.get(last)), after.get(done ^ (1 << last)));
           if (versionedValue != null && !versionedValue.equals(reached)) {
             return false;
           }
@@ -78,8 +89,9 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
         }
       }
       after.add(versionedValue);
-      for (HeldVote vote : votes) {
-        int place = placeOf(vote, writers);
+      for (int at = 0; at < votes.size(); at++) {
+        HeldVote vote = votes.get(at);
+        int place = writers.indexOf(at);
         if ((place < 0 || (done >> place & 1) == 0) && !staysTrue(vote, versionedValue)) {
           return false;
         }
@@ -103,7 +115,7 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
         highest = Math.addExact(highest, Math.max(0, deltaOf(writer)));
       }
     } catch (ArithmeticException _) {
-      return holdsForEverySubsetOf(writers);
+      return holdsForEverySubsetOf(placesOfWriters());
     }
     for (HeldVote vote : votes) {
       long own = vote.writes() ? deltaOf(vote) : 0;
@@ -144,16 +156,5 @@ record VoteCommutativity(ShardContents contents, Bytes key, List<HeldVote> votes
       }
     }
     return sum;
-  }
-
-  /** By identity: two attempts may have equal parts. */
-  @SuppressWarnings("ReferenceEquality")
-  private static int placeOf(HeldVote vote, List<HeldVote> writers) {
-    for (int place = 0; place < writers.size(); place++) {
-      if (writers.get(place) == vote) {
-        return place;
-      }
-    }
-    return -1;
   }
 }
