@@ -26,6 +26,13 @@ public final class GroupedMonitor implements Monitor {
     return instances.get(groupOf.applyAsInt(machine));
   }
 
+  /** The instances that a monitor stands for, which is itself unless it is grouped. */
+  public static List<Monitor> instancesOf(Monitor monitor) {
+    return monitor instanceof GroupedMonitor grouped
+        ? grouped.instances.stream().flatMap(each -> instancesOf(each).stream()).toList()
+        : List.of(monitor);
+  }
+
   /** Shows an event to all of them. */
   @Override
   public void observe(Event event) {

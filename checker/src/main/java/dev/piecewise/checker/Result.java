@@ -41,6 +41,23 @@ public record Result(
     return verdict.passed() && summary.contains(PARTIAL);
   }
 
+  /** The same search, made inconclusive for a reason. */
+  public Result doubted(String why) {
+    String found = violation.map(it -> "; it ended in \"" + it.headline() + "\"").orElse("");
+    return new Result(
+        check,
+        Verdict.INCONCLUSIVE,
+        states,
+        storedBytes,
+        schedules,
+        steps,
+        seconds,
+        cutBy,
+        summary + found + "; " + why,
+        Optional.empty(),
+        trace);
+  }
+
   /** A report for people. The trace has what is too long for it. */
   public String report() {
     return report("./piecewise replay ");

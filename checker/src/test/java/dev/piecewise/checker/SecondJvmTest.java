@@ -11,6 +11,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +106,10 @@ class SecondJvmTest {
     public void receive(Object message, Context context) {
       if (jvm.equals("second")) {
         System.err.println("the last words");
-        Runtime.getRuntime().halt(1);
+        // The handler's own thread may not end the JVM.
+        CompletableFuture.runAsync(
+                () -> Runtime.getRuntime().halt(1), task -> new Thread(task).start())
+            .join();
       }
     }
   }

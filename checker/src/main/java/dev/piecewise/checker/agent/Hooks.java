@@ -26,6 +26,13 @@ public abstract class Hooks {
     return listener.onTrap(subject, detail, trap);
   }
 
+  /** The same, unless the subject is an enum. The compiler can often tell, and drops the call. */
+  public static void fireUnlessEnum(Object subject, Object detail, int trap) {
+    if (!(subject instanceof Enum<?>)) {
+      listener.onTrap(subject, detail, trap);
+    }
+  }
+
   /** Takes the place of {@link LambdaMetafactory#metafactory}. */
   public static CallSite linkMethodReference(
       MethodHandles.Lookup caller,

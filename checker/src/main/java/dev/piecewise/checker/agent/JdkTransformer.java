@@ -101,6 +101,7 @@ final class JdkTransformer implements ClassFileTransformer {
                       .fire(code.aload(0))
                       .checkcast(ClassDesc.of("java.util.stream.Stream"))),
           onThis("lang/Object", "toString", Trap.PRINTS),
+          onThis("lang/Runtime", "(exit|halt)\\(", Trap.EXITS),
           new Hook(
               "java/util/Random",
               "<init>\\(\\)",

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 /**
  * Judges the hooks that fire on one thread, between {@link #begin} and {@link #end}. It notes the
  * first finding and throws nothing, since user code could catch that, and an initializer that
- * throws leaves its class unusable.
+ * throws leaves its class unusable. Only an exit is stopped by an exception.
  */
 public final class NondeterminismDetector {
   /** What some code returned, and its first finding or null. */
@@ -49,6 +50,7 @@ public final class NondeterminismDetector {
   /** Null unless clocks and generators are allowed, and are only to be listed. */
   private Set<String> volatileReads;
 
+  private long standInWalks;
   private Object probedTable;
   private boolean probedIdentity;
 
@@ -137,6 +139,13 @@ public final class NondeterminismDetector {
     return UNSEEDED.contains(generator);
   }
 
+  /** How often watched code on this thread has iterated a stand-in for a set or map. */
+  public static long standInWalks() {
+    return Thread.currentThread() instanceof WatchedThread thread
+        ? thread.detector.standInWalks
+        : 0;
+  }
+
   /** The hook of a stand-in for a set. */
   public static void iterates(UnorderedStandIn set) {
     if (Thread.currentThread() instanceof WatchedThread thread) {
@@ -197,7 +206,17 @@ public final class NondeterminismDetector {
 
   private void judge(Object subject, Object detail, Trap trap) {
     switch (trap) {
-      case ITERATES -> reportOrder(iterationOrder.iterates(subject));
+      case ITERATES -> {
+        standInWalks += subject instanceof UnorderedStandIn ? 1 : 0;
+        reportOrder(iterationOrder.iterates(subject));
+      }
+      case EXITS -> {
+        report("ends the JVM", _ -> true);
+        throw new IllegalStateException("Code that is being checked may not end the JVM.");
+      }
+      case COMPARES -> compares(subject, detail);
+      case READS_STATIC -> readsStatic((String) detail, subject);
+      case WRITES_STATIC -> writesStatic((String) subject);
       case FILLS -> iterationOrder.fills(subject, detail);
       case TREEIFIES -> IterationOrder.treeifies(subject);
       case HASHES, HASHES_ELEMENTS, HASHES_IDENTITY -> {
@@ -227,6 +246,38 @@ public final class NondeterminismDetector {
       case REFLECTS -> reflects(subject);
       case USES_CLASS -> uses((Class<?>) subject, (String) detail);
       case STREAMS -> throw new AssertionError("a stream is replaced, not judged");
+    }
+  }
+
+  /** Null in a suite's own code and in a library, whose objects are never copied. */
+  private StaticUses staticUses() {
+    return volatileReads == null ? ((WatchedThread) Thread.currentThread()).staticUses() : null;
+  }
+
+  /** Copies of states do not keep apart equal values, nor together the uses of one. */
+  private void compares(Object one, Object other) {
+    if ((one instanceof Record || one instanceof Optional<?>)
+        && staticUses() != null
+        && one.equals(other)) {
+      report(
+          "compares two equal values of "
+              + one.getClass().getSimpleName()
+              + " with ==, and not by equals",
+          stack -> !isInitializing(stack));
+    }
+  }
+
+  private void readsStatic(String field, Object value) {
+    StaticUses uses = staticUses();
+    if (uses != null && !uses.has(field) && !isInitializing(CallStack.now())) {
+      uses.read(field, value);
+    }
+  }
+
+  private void writesStatic(String field) {
+    StaticUses uses = staticUses();
+    if (uses != null && !isInitializing(CallStack.now())) {
+      uses.written(field);
     }
   }
 

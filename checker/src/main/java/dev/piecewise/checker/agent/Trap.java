@@ -2,6 +2,7 @@ package dev.piecewise.checker.agent;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -37,6 +38,14 @@ enum Trap {
   CALLS_VOLATILE,
   /** The same for one that is {@link JdkCalls#UNKNOWN}. */
   CALLS_UNKNOWN,
+  /** The JVM is about to be ended. */
+  EXITS,
+  /** User code compares the subject and the detail, which may be values, with {@code ==}. */
+  COMPARES,
+  /** User code has read the subject from the static field that the detail names. */
+  READS_STATIC,
+  /** It writes the static field that the subject names. */
+  WRITES_STATIC,
   /** Reflection has found the subject: a class, a member, a handle or an array of members. */
   REFLECTS,
   /** Code of the subject, a class, runs. Or the static field that the detail names was read. */
@@ -50,6 +59,12 @@ enum Trap {
   /** Takes a subject and a detail from the operand stack, and leaves the hook's result there. */
   CodeBuilder fire(CodeBuilder code) {
     return code.loadConstant(ordinal()).invokestatic(HOOKS, "fire", FIRE);
+  }
+
+  /** Takes a subject and a detail, and leaves nothing. No hook fires for an enum. */
+  void tellUnlessEnum(CodeBuilder code) {
+    code.loadConstant(ordinal())
+        .invokestatic(HOOKS, "fireUnlessEnum", FIRE.changeReturnType(CD_void));
   }
 
   /** Takes a subject from the operand stack, and leaves nothing. */

@@ -72,7 +72,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
         calls = calls || kindOf(method) != JdkCalls.PURE;
       }
     }
-    return StaticInitializers.noteClass(name, fields) || calls;
+    return StaticInitializers.noteClass(name, fields) || calls || StateHooks.areNeededIn(type);
   }
 
   private static JdkCalls kindOf(MemberRefEntry method) {
@@ -87,6 +87,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
         namesClasses
             && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
             && StaticInitializers.watchesClass(type.thisClass().asInternalName());
+    var stateHooks = new StateHooks(type, method);
     return new MethodEdit() {
       @Override
       public void atStart(CodeBuilder code) {
@@ -97,6 +98,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
 
       @Override
       public void replace(CodeBuilder code, CodeElement element) {
+        stateHooks.before(code, element);
         switch (element) {
           case InvokeInstruction call -> watch(code, call, method);
           case InvokeDynamicInstruction site when isWatchedReference(site) -> relink(code, site);

@@ -26,6 +26,11 @@ public class WatchedThread extends Thread {
     return null;
   }
 
+  /** Who is told of the static fields that machines use on this thread, or null. */
+  protected StaticUses staticUses() {
+    return null;
+  }
+
   public void countProbesIn(ProbeHits counts) {
     hits = counts;
   }

@@ -39,6 +39,8 @@ final class LocalState {
   /** What a crash may leave. */
   record Remains(List<Integer> choices, LocalState state) {}
 
+  private static final MachineState NO_HASH_ORDER = new MachineState();
+
   final int number;
   final AddressOwner home;
   final boolean awaitsStart;
@@ -48,6 +50,7 @@ final class LocalState {
   private final Memo<List<Remains>> crashes = new Memo<>();
   private volatile Own[] own;
   private volatile MachineState specimen;
+  private volatile MachineState reversed;
   private volatile LocalState created;
   private volatile LocalState withoutBackup;
 
@@ -72,9 +75,23 @@ final class LocalState {
     return specimen;
   }
 
+  /** The same with its hash sets and maps backwards, or null if it has none. */
+  MachineState reversedSpecimen() {
+    if (reversed == null) {
+      reversed =
+          objectSnapshot.hasHashOrder()
+              ? (MachineState) objectSnapshot.thawBackwards()
+              : NO_HASH_ORDER;
+    }
+    return reversed == NO_HASH_ORDER ? null : reversed;
+  }
+
   Own[] own() {
     if (own == null) {
       MachineState machine = copy().machine();
+      if (internTables.closedSystem.wantsAudit()) {
+        machine.auditOffers(internTables.closedSystem, home, objectSnapshot);
+      }
       var offers = machine.offers(internTables.closedSystem, home);
       List<StepInput> inputs = machine.ownInputs(internTables.closedSystem, home, offers.keySet());
       var steps = new Own[inputs.size()];

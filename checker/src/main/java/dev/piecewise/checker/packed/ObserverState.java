@@ -12,6 +12,7 @@ final class ObserverState {
   private final RefinementState refinementState;
   private final Memo<ObserverState> next = new Memo<>();
   private volatile Monitors specimen;
+  private volatile Monitors reversed;
 
   ObserverState(
       InternTables internTables,
@@ -32,6 +33,14 @@ final class ObserverState {
     return specimen;
   }
 
+  /** The same with its hash sets and maps backwards, or null if it has none. */
+  Monitors reversedSpecimen() {
+    if (reversed == null && objectSnapshot.hasHashOrder()) {
+      reversed = (Monitors) objectSnapshot.thawBackwards();
+    }
+    return reversed;
+  }
+
   ObserverState withoutRefinement() {
     return refinementState == null ? this : internTables.observers(objectSnapshot, null);
   }
@@ -43,10 +52,10 @@ final class ObserverState {
     }
     var monitors = (Monitors) objectSnapshot.thaw();
     monitors.observe(internTables.closedSystem, observation.sightings);
+    ObjectSnapshot frozen =
+        monitors.audit(internTables.closedSystem, objectSnapshot, observation.sightings, null);
     RefinementState explained =
         refinementState == null ? null : refinementState.after(observation.sightings);
-    return next.put(
-        observation.number,
-        internTables.observers(monitors.freeze(internTables.closedSystem), explained));
+    return next.put(observation.number, internTables.observers(frozen, explained));
   }
 }

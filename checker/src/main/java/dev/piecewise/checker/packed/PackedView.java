@@ -73,6 +73,16 @@ public final class PackedView extends StateView {
   }
 
   @Override
+  protected MachineState reversedAt(int slot) {
+    return localState(slot).reversedSpecimen();
+  }
+
+  @Override
+  protected Monitors reversedMonitors() {
+    return internTables.observers(packedState.observers).reversedSpecimen();
+  }
+
+  @Override
   public int inFlight() {
     misled = successorRules.network() == Faults.Network.LOSSY && !successorRules.losesFreely();
     return packedState.letterCount;

@@ -92,6 +92,13 @@ public final class Checker {
 
   /** Searches, and has what it finds confirmed in a second JVM. */
   public Result run() {
+    Result result = runAndReplay();
+    return result.verdict().passed() && checkSession != null
+        ? checkSession.workerPool.staticState.objection().map(result::doubted).orElse(result)
+        : result;
+  }
+
+  private Result runAndReplay() {
     try (var confirmation = new ReplayConfirmation(check, options, Replayer.class)) {
       this.confirmation = confirmation;
       int taints = StaticInitializers.taints().size();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a world run on without faults, to see its work finish. If the check states its patience,
@@ -144,8 +145,8 @@ final class FaultFreeRun {
   }
 
   private double delayOf(HandlerEffects.Timer timer) {
-    double earliest = timer.earliest().toMillis();
-    double latest = 1 + timer.latest().toMillis() * (1 + LATENESS);
+    double earliest = TimeUnit.MILLISECONDS.convert(timer.earliest());
+    double latest = 1 + TimeUnit.MILLISECONDS.convert(timer.latest()) * (1 + LATENESS);
     return earliest + random.nextDouble() * (latest - earliest);
   }
 }

@@ -122,22 +122,20 @@ public final class ReplayConfirmation implements AutoCloseable {
     if (result.verdict() == Verdict.INCONCLUSIVE) {
       return result;
     } else if (obstacle != null) {
-      return doubted(
-          result,
+      return result.doubted(
           "it cannot be replayed in another JVM, since it holds %s. Run it with its suite"
               .formatted(obstacle));
     }
     Job job = result.violation().map(it -> submit(tracesOf(result, it), it)).orElse(sample);
     Reply reply = job.reply().join().orElse(null);
     if (reply == null) {
-      return doubted(result, ResourceLimits.OUT_OF_TIME + " before a replay in another JVM");
+      return result.doubted(ResourceLimits.OUT_OF_TIME + " before a replay in another JVM");
     }
     requireNoRefusal(reply);
     sawMore = StaticInitializers.adopt(reply.taints());
     return reply.difference() == null
         ? result
-        : doubted(
-            result,
+        : result.doubted(
             SearchInconclusive.unrepeatable("in another JVM, " + reply.difference()).getMessage());
   }
 
@@ -203,22 +201,5 @@ public final class ReplayConfirmation implements AutoCloseable {
             new CompletableFuture<>());
     ReplayQueue.of(main, job).submit(job, violation != null, timeLeft());
     return job;
-  }
-
-  private static Result doubted(Result result, String why) {
-    String found =
-        result.violation().map(it -> "; it ended in \"" + it.headline() + "\"").orElse("");
-    return new Result(
-        result.check(),
-        Verdict.INCONCLUSIVE,
-        result.states(),
-        result.storedBytes(),
-        result.schedules(),
-        result.steps(),
-        result.seconds(),
-        result.cutBy(),
-        result.summary() + found + "; " + why,
-        Optional.empty(),
-        result.trace());
   }
 }

@@ -38,14 +38,15 @@ public record DeterminismCheck(MachineState after, ObjectSnapshot frozen, Handle
       boolean order =
           determinismCheck.repeats(
               closedSystem, home, before, stepInput, choices, ObjectSnapshot::thaw);
-      throw new ViolationFound(
-          Kind.NONDETERMINISM,
-          HandlerRun.handler(machine.getClass(), stepInput) + " is not deterministic",
-          closedSystem.nameOf(home.part()),
-          order
-              ? "What it does depends on the order of a hash set or map. Use a TreeMap, a TreeSet"
-                  + " or a list."
-              : "It did two different things from one state. Look for static state, clocks and"
+      String handler = HandlerRun.handler(machine.getClass(), stepInput);
+      String piece = closedSystem.nameOf(home.part());
+      throw order
+          ? ViolationFound.seesHashOrder(handler, piece)
+          : new ViolationFound(
+              Kind.NONDETERMINISM,
+              handler + " is not deterministic",
+              piece,
+              "It did two different things from one state. Look for static state, clocks and"
                   + " identity hashes.");
     }
     return determinismCheck;

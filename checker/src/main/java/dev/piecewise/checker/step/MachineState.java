@@ -212,6 +212,19 @@ public final class MachineState {
         : Map.of();
   }
 
+  /** Throws if what it offers rests on the order of a hash set or map. Takes its own picture. */
+  public void auditOffers(ClosedSystem closedSystem, AddressOwner home, ObjectSnapshot frozen) {
+    if (machine instanceof Spontaneous && frozen.hasHashOrder()) {
+      var reversed = (MachineState) frozen.thawBackwards();
+      if (!offers(closedSystem, home)
+          .keySet()
+          .equals(reversed.offers(closedSystem, home).keySet())) {
+        throw ViolationFound.seesHashOrder(
+            machine.getClass().getSimpleName() + ".offer", closedSystem.nameOf(home.part()));
+      }
+    }
+  }
+
   /** The steps that need no message, given its {@link #offers}. */
   public List<StepInput> ownInputs(
       ClosedSystem closedSystem, AddressOwner home, Set<StepInput.Act> offered) {

@@ -55,6 +55,37 @@ public final class Monitors {
     }
   }
 
+  /**
+   * Shows the events that these have just seen to copies whose hash sets and maps iterate
+   * backwards, which must do the same.
+   *
+   * @return these, frozen
+   */
+  public ObjectSnapshot audit(
+      ClosedSystem closedSystem,
+      ObjectSnapshot before,
+      List<ObservedEvent> sightings,
+      Ref<?> actor) {
+    ObjectSnapshot after = freeze(closedSystem);
+    if (before.hasHashOrder() || after.hasHashOrder()) {
+      var reversed = (Monitors) before.thawBackwards();
+      if (!reversed.accept(closedSystem, sightings, actor)
+          || !reversed.freeze(closedSystem).equals(after)) {
+        throw ViolationFound.seesHashOrder("a monitor", closedSystem.subjectName());
+      }
+    }
+    return after;
+  }
+
+  private boolean accept(ClosedSystem closedSystem, List<ObservedEvent> sightings, Ref<?> actor) {
+    try {
+      observe(closedSystem, sightings, actor);
+      return true;
+    } catch (ViolationFound _) {
+      return false;
+    }
+  }
+
   private void observe(ClosedSystem closedSystem, int index, Event event, Ref<?> actor) {
     Monitor monitor = instanceFor(all.get(index), event, actor);
     Composition.Watch watch = closedSystem.watches.get(index);

@@ -21,8 +21,16 @@ public final class SearchWorker extends WatchedThread {
 
   private volatile boolean abandoned;
 
-  SearchWorker(Runnable task) {
+  private final StaticState staticState;
+
+  SearchWorker(Runnable task, StaticState staticState) {
     super(task, "piecewise-search");
+    this.staticState = staticState;
+  }
+
+  @Override
+  protected StaticState staticUses() {
+    return staticState;
   }
 
   @Override

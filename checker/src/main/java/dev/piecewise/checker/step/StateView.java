@@ -1,6 +1,7 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.GroupedMonitor;
 import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.View;
 import dev.piecewise.checker.Violation;
@@ -29,6 +30,12 @@ public abstract class StateView implements View {
 
   protected abstract Monitors monitors();
 
+  /** A copy whose hash sets and maps iterate backwards. Null if it has none, or is not audited. */
+  protected abstract MachineState reversedAt(int index);
+
+  /** The same for the monitors. */
+  protected abstract Monitors reversedMonitors();
+
   @Override
   public <T> List<T> all(Class<T> type) {
     var found = new ArrayList<T>();
@@ -39,11 +46,20 @@ public abstract class StateView implements View {
       }
     }
     for (Monitor monitor : monitors().all()) {
-      if (type.isInstance(monitor)) {
-        found.add(type.cast(monitor));
-      }
+      addInstances(monitor, type, found);
     }
     return found;
+  }
+
+  /** Adds the monitor, or those of its groups, if it is of a class. Returns whether it is. */
+  protected static <T> boolean addInstances(Monitor monitor, Class<T> type, List<T> found) {
+    int before = found.size();
+    for (Monitor instance : GroupedMonitor.instancesOf(monitor)) {
+      if (type.isInstance(instance)) {
+        found.add(type.cast(instance));
+      }
+    }
+    return found.size() > before;
   }
 
   protected static boolean mayBeMachine(Class<?> type) {

@@ -15,13 +15,26 @@ import java.util.function.Supplier;
  * @param what names the code, if that has to be reported
  */
 public record UserCallback(Supplier<String> what, Supplier<String> piece) implements WatchedCall {
-  /** Asks a predicate. Throws {@link ViolationFound} if that throws. */
+  /** Asks a predicate. Throws {@link ViolationFound} if that throws, or rests on a hash order. */
   public static boolean holds(Condition condition, View view) {
     var userCallback =
         new UserCallback(() -> "the predicate \"" + condition.name() + "\"", () -> "the check");
     Supplier<Boolean> test = () -> condition.predicate().test(view);
     // A library's run is watched as a whole, by its own steps.
-    return view instanceof StateView ? userCallback.call(test) : userCallback.withoutWatchdog(test);
+    if (!(view instanceof StateView state)) {
+      return userCallback.withoutWatchdog(test);
+    }
+    long walks = NondeterminismDetector.standInWalks();
+    boolean holds = userCallback.call(test);
+    if (NondeterminismDetector.standInWalks() != walks) {
+      for (View other : ReorderedView.allOf(state)) {
+        if (userCallback.call(() -> condition.predicate().test(other)) != holds) {
+          throw ViolationFound.seesHashOrder(
+              userCallback.what.get(), state.closedSystem.subjectName());
+        }
+      }
+    }
+    return holds;
   }
 
   /** Throws {@link ViolationFound} if the code throws. */

@@ -49,6 +49,15 @@ public final class ViolationFound extends RuntimeException {
         Kind.NONDETERMINISM, handler + NOT_DETERMINISTIC + finding.what(), piece, finding.detail());
   }
 
+  static ViolationFound seesHashOrder(String code, String piece) {
+    return new ViolationFound(
+        Kind.NONDETERMINISM,
+        code + " is not deterministic",
+        piece,
+        "What it does depends on the order of a hash set or map. Use a TreeMap, a TreeSet or a"
+            + " list.");
+  }
+
   boolean isFinding() {
     return violation.kind() == Kind.NONDETERMINISM
         && violation.promise().contains(NOT_DETERMINISTIC);

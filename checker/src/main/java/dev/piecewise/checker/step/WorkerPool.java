@@ -27,6 +27,8 @@ public final class WorkerPool implements AutoCloseable {
 
   private static final long TICKS_FOR_EACH_REPORT = 1000 / TICK_MILLIS;
 
+  public final StaticState staticState = new StaticState();
+
   private final List<SearchWorker> workers = new CopyOnWriteArrayList<>();
   private final Options options;
   private final ExecutorService pool;
@@ -38,7 +40,7 @@ public final class WorkerPool implements AutoCloseable {
     pool =
         Executors.newCachedThreadPool(
             task -> {
-              var searchWorker = new SearchWorker(task);
+              var searchWorker = new SearchWorker(task, staticState);
               workers.add(searchWorker);
               return searchWorker;
             });

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objenesis.ObjenesisStd;
 import org.objenesis.instantiator.ObjectInstantiator;
+import org.objenesis.instantiator.sun.UnsafeFactoryInstantiator;
 
 /** How the objects of one class are taken apart and put together again. */
 final class ClassLayout {
@@ -177,7 +179,8 @@ final class ClassLayout {
       return Kind.LOGGER;
     } else if (EnumSet.class.isAssignableFrom(type)) {
       return Kind.CLONEABLE;
-    } else if (FIXED.matcher(type.getName()).matches()) {
+    } else if (FIXED.matcher(type.getName()).matches()
+        && (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))) {
       return List.class.isAssignableFrom(type)
           ? Kind.FIXED_LIST
           : Set.class.isAssignableFrom(type) ? Kind.FIXED_SET : Kind.FIXED_MAP;
@@ -288,6 +291,24 @@ final class ClassLayout {
   /** An object whose constructor has not run. */
   Object allocate() {
     return instantiator.newInstance();
+  }
+
+  /** A lambda that has captured nothing yet, for one that is reached from what it captures. */
+  Object blankLambda() {
+    return new UnsafeFactoryInstantiator<>(type).newInstance();
+  }
+
+  /** Completes a {@link #blankLambda}. Reflection cannot set the fields of a hidden class. */
+  void capture(Object lambda, List<Object> values) {
+    try {
+      for (int at = 0; at < fields.length; at++) {
+        Agent.trustedLookup()
+            .findSetter(type, fields[at].getName(), fields[at].getType())
+            .invoke(lambda, values.get(at));
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot rebuild a " + type.getName(), e);
+    }
   }
 
   /** A record or lambda, from the values of its fields. */

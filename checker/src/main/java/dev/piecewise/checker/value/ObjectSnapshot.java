@@ -28,7 +28,7 @@ public final class ObjectSnapshot {
   /** Goes before a hash set or map that was filled in an order which is up to the JVM. */
   record FilledInJvmOrder() {}
 
-  /** Stands for a mutable object that was seen before. */
+  /** Stands for a mutable object or a lambda that was seen before. */
   record Again(int index) {}
 
   /** An object that is kept as it is, and compared by a key. */
@@ -80,6 +80,18 @@ public final class ObjectSnapshot {
             .map(Object::getClass)
             .min(Comparator.comparing(Class::getName))
             .orElse(null);
+  }
+
+  /** Whether it has a hash set or map with more than one order. */
+  public boolean hasHashOrder() {
+    for (Object token : tokens) {
+      if (token instanceof Open(var kind, _, int parts)
+          && ((kind == ClassLayout.Kind.HASH_SET && parts > 1)
+              || (kind == ClassLayout.Kind.HASH_MAP && parts > 2))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A new graph like the one pictured. */

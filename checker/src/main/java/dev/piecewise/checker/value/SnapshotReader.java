@@ -118,6 +118,9 @@ final class SnapshotReader {
       return standIn;
     } else if (token instanceof ObjectSnapshot.Again again) {
       backReferences++;
+      if (seen.get(again.index()) instanceof ObjectSnapshot.Open unfinished) {
+        seen.set(again.index(), unfinished.shape().blankLambda());
+      }
       return seen.get(again.index());
     }
     return token instanceof ObjectSnapshot.Kept kept ? kept.object : token;
@@ -126,7 +129,10 @@ final class SnapshotReader {
   private Object build(ObjectSnapshot.Open open) {
     Kind kind = open.kind();
     switch (kind) {
-      case RECORD, LAMBDA, OPTIONAL -> {
+      case LAMBDA -> {
+        return buildLambda(open);
+      }
+      case RECORD, OPTIONAL -> {
         int earlier = postponed.size();
         int references = backReferences;
         List<Object> parts = next(open.parts());
@@ -172,6 +178,20 @@ final class SnapshotReader {
       }
     }
     return object;
+  }
+
+  /** While its parts are built, its opening token holds its place among the objects. */
+  private Object buildLambda(ObjectSnapshot.Open open) {
+    int index = seen.size();
+    seen.add(open);
+    List<Object> captured = next(open.parts());
+    Object kept = next();
+    if (seen.get(index) instanceof ObjectSnapshot.Open) {
+      seen.set(index, kept != null ? kept : open.shape().construct(captured.toArray()));
+    } else {
+      open.shape().capture(seen.get(index), captured);
+    }
+    return seen.get(index);
   }
 
   private static boolean asksOtherObjects(Object container, List<Object> parts) {

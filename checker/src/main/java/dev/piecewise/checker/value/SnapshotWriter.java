@@ -6,6 +6,7 @@ import dev.piecewise.checker.value.ClassLayout.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -47,6 +48,12 @@ final class SnapshotWriter {
 
   /** How many times so far an object that can change was met. */
   private int mutables;
+
+  /** How many immutable sets and maps were met so far. A copy has stand-ins for them. */
+  private int fixedTables;
+
+  /** The numbers of the lambdas that copies share with the original. */
+  private final BitSet keptLambdas = new BitSet();
 
   SnapshotWriter(Object root) {
     this(root, true);
@@ -123,17 +130,19 @@ final class SnapshotWriter {
     unruly += UnorderedCollections.isUnruly(object, classLayout) ? 1 : 0;
     switch (classLayout.kind) {
       case RECORD -> addRecord(object, classLayout);
-      case LAMBDA -> addAll(classLayout.kind, classLayout, Values.parts(object, classLayout));
+      case LAMBDA -> addLambda(object, classLayout);
       case OPTIONAL -> addAll(classLayout.kind, null, Values.parts(object, classLayout));
       case FIXED_LIST -> {
         addAll(classLayout.kind, null, Values.parts(object, classLayout));
         token(Values.toleratesNull(object));
       }
       case FIXED_SET -> {
+        fixedTables++;
         addAll(classLayout.kind, null, sortedKeys((Set<?>) object));
         token(Values.toleratesNull(object));
       }
       case FIXED_MAP -> {
+        fixedTables++;
         addMap(classLayout.kind, (Map<?, ?>) object, false);
         token(Values.toleratesNull(object));
       }
@@ -148,6 +157,27 @@ final class SnapshotWriter {
           token(new ObjectSnapshot.Again(index));
         }
       }
+    }
+  }
+
+  /**
+   * A lambda equals only itself, so it is numbered as an object is. One that captures only values
+   * is not even copied, and so stays equal to a constant that holds it.
+   */
+  private void addLambda(Object lambda, ClassLayout classLayout) {
+    int index = seen.meet(lambda);
+    if (index >= 0) {
+      mutables += keptLambdas.get(index) ? 0 : 1;
+      token(new ObjectSnapshot.Again(index));
+      return;
+    }
+    int before = mutables + fixedTables;
+    addAll(Kind.LAMBDA, classLayout, Values.parts(lambda, classLayout));
+    if (mutables + fixedTables == before) {
+      keptLambdas.set(seen.meet(lambda));
+      token(new ObjectSnapshot.Kept(lambda, null));
+    } else {
+      token(null, 0);
     }
   }
 

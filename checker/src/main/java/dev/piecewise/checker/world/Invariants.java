@@ -75,9 +75,8 @@ final class Invariants extends StateView {
     }
     List<Monitor> monitors = monitors().all();
     for (int index = 0; index < monitors.size(); index++) {
-      if (type.isInstance(monitors.get(index))) {
+      if (addInstances(monitors.get(index), type, found)) {
         readersOfMonitors[index] |= testing;
-        found.add(type.cast(monitors.get(index)));
       }
     }
     return found;
@@ -129,5 +128,15 @@ final class Invariants extends StateView {
   @Override
   protected Monitors monitors() {
     return world.monitors();
+  }
+
+  @Override
+  protected MachineState reversedAt(int index) {
+    return world.reversedAt(index);
+  }
+
+  @Override
+  protected Monitors reversedMonitors() {
+    return world.reversedMonitors();
   }
 }

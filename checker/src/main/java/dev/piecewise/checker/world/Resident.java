@@ -22,6 +22,9 @@ final class Resident {
   MachineState machineState;
   List<EnabledStep> own = List.of();
 
+  /** Under audit, a copy whose hash sets and maps iterate backwards. Null if it has none. */
+  MachineState reversed;
+
   /** Null while {@link #own} is out of date. */
   Map<StepInput.Act, Consumer<ModelContext>> offers;
 

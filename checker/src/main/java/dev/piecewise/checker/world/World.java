@@ -560,13 +560,18 @@ public final class World extends StateView {
   }
 
   private void observe() {
+    // A large system has as many more monitors, each of which sees few of its steps.
+    boolean auditsMonitors = audited && stepHistory.length() % closedSystem.scale() == 0;
     if (!unobserved.isEmpty()) {
+      ObjectSnapshot before = auditsMonitors ? monitors.freeze(closedSystem) : null;
       monitors.observe(closedSystem, unobserved, actor);
+      if (auditsMonitors) {
+        monitors.audit(closedSystem, before, unobserved, actor);
+      }
       refinementState = refinementState == null ? null : refinementState.after(unobserved);
       unobserved.clear();
     }
-    // A large system has as many more monitors, each of which sees few of its steps.
-    if (audited && stepHistory.length() % closedSystem.scale() == 0) {
+    if (auditsMonitors) {
       monitors = (Monitors) monitors.freeze(closedSystem).thaw();
     }
     if (!retracing && stepHistory.length() % stepsPerTest == 0) {
@@ -591,8 +596,10 @@ public final class World extends StateView {
 
   private void changed(Resident resident) {
     if (audited) {
-      resident.machineState =
-          (MachineState) resident.machineState.freeze(closedSystem, resident.home).thaw();
+      ObjectSnapshot frozen = resident.machineState.freeze(closedSystem, resident.home);
+      resident.machineState = (MachineState) frozen.thaw();
+      resident.reversed = frozen.hasHashOrder() ? (MachineState) frozen.thawBackwards() : null;
+      resident.machineState.auditOffers(closedSystem, resident.home, frozen);
     }
     invariants.note(resident);
     inFlight.setClosed(resident.home, resident.machineState.awaitsStart());
@@ -622,6 +629,17 @@ public final class World extends StateView {
   @Override
   public Monitors monitors() {
     return monitors;
+  }
+
+  @Override
+  protected MachineState reversedAt(int index) {
+    return residents.get(index).reversed;
+  }
+
+  @Override
+  protected Monitors reversedMonitors() {
+    ObjectSnapshot frozen = audited ? monitors.freeze(closedSystem) : null;
+    return frozen != null && frozen.hasHashOrder() ? (Monitors) frozen.thawBackwards() : null;
   }
 
   @Override

@@ -1,0 +1,115 @@
+package dev.piecewise.checker.agent;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.constant.ConstantDescs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The hooks of one method for what no copy of a state holds: static fields, and the identity of
+ * values. It is given the method's elements in order.
+ */
+final class StateHooks {
+  /** In these, {@code ==} only saves work. */
+  private static final Set<String> COMPARISONS = Set.of("equals", "compare", "compareTo");
+
+  /** What may lie between the two tests of {@code a == b || (a != null && a.equals(b))}. */
+  private static final Set<Opcode> OF_A_SHORTCUT =
+      Set.of(
+          Opcode.GETFIELD,
+          Opcode.IFNULL,
+          Opcode.IFNONNULL,
+          Opcode.ICONST_0,
+          Opcode.ICONST_1,
+          Opcode.IRETURN);
+
+  private final List<Instruction> instructions = new ArrayList<>();
+  private final boolean isComparison;
+  private int next;
+
+  StateHooks(ClassModel type, MethodModel method) {
+    isComparison = COMPARISONS.contains(method.methodName().stringValue());
+    CodeModel code = method.code().orElse(null);
+    // Class files from before records are of general libraries, whose caches are no machine's
+    // state.
+    if (code != null
+        && type.majorVersion() >= ClassFile.JAVA_16_VERSION
+        && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)) {
+      for (CodeElement element : code) {
+        if (element instanceof Instruction instruction) {
+          instructions.add(instruction);
+        }
+      }
+    }
+  }
+
+  static boolean areNeededIn(ClassModel type) {
+    for (MethodModel method : type.methods()) {
+      var hooks = new StateHooks(type, method);
+      for (int at = 0; at < hooks.instructions.size(); at++) {
+        if (hooks.trapAt(at) != null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Writes the hook that goes before the method's next element, if it has one. */
+  void before(CodeBuilder code, CodeElement element) {
+    Trap trap = element instanceof Instruction && !instructions.isEmpty() ? trapAt(next++) : null;
+    if (trap == Trap.COMPARES) {
+      trap.tellUnlessEnum(code.dup2());
+    } else if (trap != null && element instanceof FieldInstruction access) {
+      String name =
+          access.owner().asInternalName().replace('/', '.') + '.' + access.name().stringValue();
+      if (trap == Trap.READS_STATIC) {
+        trap.tellUnlessEnum(code.getstatic(access.field()).ldc(name));
+      } else {
+        trap.tell(code.ldc(name));
+      }
+    }
+  }
+
+  private Trap trapAt(int at) {
+    Instruction instruction = instructions.get(at);
+    Opcode opcode = instruction.opcode();
+    if (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE) {
+      return isComparison || leadsToEquals(at) ? null : Trap.COMPARES;
+    } else if (opcode == Opcode.PUTSTATIC) {
+      return isUsers((FieldInstruction) instruction) ? Trap.WRITES_STATIC : null;
+    }
+    return opcode == Opcode.GETSTATIC
+            && instruction instanceof FieldInstruction read
+            && !read.typeSymbol().isPrimitive()
+            && isUsers(read)
+        ? Trap.READS_STATIC
+        : null;
+  }
+
+  /** Compilers and coverage tools mark their own fields with a dollar sign. */
+  private static boolean isUsers(FieldInstruction access) {
+    return !access.name().stringValue().startsWith("$")
+        && !CodeOrigin.isInTheJdk(access.owner().asInternalName());
+  }
+
+  private boolean leadsToEquals(int branch) {
+    for (Instruction later : instructions.subList(branch + 1, instructions.size())) {
+      if (!(later instanceof LoadInstruction) && !OF_A_SHORTCUT.contains(later.opcode())) {
+        return later instanceof InvokeInstruction call && call.name().equalsString("equals");
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.piecewise.checker;
+
+import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.between;
+import static dev.piecewise.checker.Fixtures.violationOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.checker.Fixtures.Greeter;
+import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.value.ObjectSnapshot;
+import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A copy of a state tells objects apart as the original does, or the code is refused. */
+class IdentityTest {
+  @SuppressWarnings("UnnecessaryLambda") // Its identity is what is tested.
+  private static final Consumer<String> NOBODY = _ -> {};
+
+  /** Subscribes a listener twice in one step, and does something in the next. */
+  static final class Bus extends Idle {
+    final List<String> heard = new ArrayList<>();
+    final Consumer<String> listener = heard::add;
+    final List<Consumer<String>> listeners = new ArrayList<>(List.of(listener, listener, NOBODY));
+    final Consumer<Bus> then;
+
+    Bus(Consumer<Bus> then) {
+      this.then = then;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      then.accept(this);
+    }
+  }
+
+  private static Check busThat(Consumer<Bus> then) {
+    return between(() -> new Greeter(1), () -> new Bus(then));
+  }
+
+  @Test
+  void aBugThatRestsOnALambdaBeingHeldTwiceIsFound() {
+    Check check =
+        busThat(
+            bus -> {
+              bus.listeners.removeIf(bus.listener::equals);
+              Require.that(bus.listeners.size() > 1, "one is left");
+            });
+    assertThat(violationOf(check).promise()).isEqualTo("one is left");
+  }
+
+  @Test
+  void aLambdaIsFoundWhereItWasPut() {
+    Check check =
+        busThat(
+            bus ->
+                Require.that(
+                    bus.listeners.remove(bus.listener) && bus.listeners.remove(NOBODY),
+                    "both are there"));
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  record Holder(List<Object> parts) {}
+
+  /** Lambdas, records and lists that hold each other, in circles too. */
+  private static Object generatedGraph(Random random) {
+    var lists = new ArrayList<List<Object>>();
+    var nodes = new ArrayList<Object>();
+    for (int made = 0; made < 6; made++) {
+      List<Object> parts = new ArrayList<>();
+      lists.add(parts);
+      Supplier<List<Object>> lambda = () -> parts;
+      nodes.add(List.of(parts, new Holder(parts), lambda, lambda).get(random.nextInt(4)));
+    }
+    for (int edge = 0; edge < 12; edge++) {
+      lists.get(random.nextInt(6)).add(nodes.get(random.nextInt(6)));
+    }
+    return nodes.getFirst();
+  }
+
+  /** Names each lambda and list by when it was first met. */
+  private static String shapeOf(Object node, List<Object> met) {
+    if (node instanceof Holder holder) {
+      return "record" + shapeOf(holder.parts, met);
+    }
+    for (int at = 0; at < met.size(); at++) {
+      if (met.get(at) == node) {
+        return "#" + at;
+      }
+    }
+    met.add(node);
+    return node instanceof Supplier<?> lambda
+        ? "lambda" + shapeOf(lambda.get(), met)
+        : ((List<?>) node).stream().map(part -> shapeOf(part, met)).toList().toString();
+  }
+
+  @Test
+  void copiesOfGeneratedGraphsShareWhatTheirOriginalsDo() {
+    var random = new Random(1);
+    for (int trial = 0; trial < 2_000; trial++) {
+      Object graph = generatedGraph(random);
+      assertThat(shapeOf(ObjectSnapshot.of(graph).thaw(), new ArrayList<>()))
+          .isEqualTo(shapeOf(graph, new ArrayList<>()));
+    }
+  }
+
+  record Attempt(String key) {}
+
+  static final class Writer extends Idle {
+    Object current = new Attempt("k");
+    final Object sent = current;
+    final boolean byIdentity;
+
+    Writer(boolean byIdentity) {
+      this.byIdentity = byIdentity;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      if (message instanceof String) {
+        current = new Attempt("k");
+      } else {
+        Require.that(byIdentity ? sent == current : isEqual(), "it is current");
+      }
+    }
+
+    private boolean isEqual() {
+      return sent == current || sent.equals(current);
+    }
+  }
+
+  @Test
+  void equalRecordsMayNotBeToldApart() {
+    Violation refusal = violationOf(between(() -> new Greeter(1), () -> new Writer(true)));
+    assertThat(refusal.promise()).contains("Writer.receive compares two equal values of Attempt");
+  }
+
+  @Test
+  void aShortcutBeforeEqualsIsAllowed() {
+    assertThat(
+            between(() -> new Greeter(1, "refresh"), () -> new Writer(false))
+                .run(OPTIONS)
+                .verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  static final class Scripted extends Idle {
+    final Iterator<String> script = List.of("a", "b").iterator();
+  }
+
+  @Test
+  void anIteratorIsRefusedByItsField() {
+    assertThat(between(Idle::new, Scripted::new).run(OPTIONS).report())
+        .contains("The field Scripted.script holds");
+  }
+}

@@ -1,0 +1,13 @@
+# B311: An exit from a handler passed, and so did a static table
+
+**Found by** an independent test.
+
+**How it showed.** `System.exit(0)` ended `check` with 0. Replicas that shared a static map by mistake were `exhausted`.
+
+**Cause.** The agent noted the exit and let it happen. Static state showed only if it made a handler differ when run twice.
+
+**Fix.** An exit on a watched thread throws, and is a violation. The agent tells of each static field that a search uses. A pass becomes `inconclusive` if one was written, or its contents differ at the end from when they were first read. It is no violation, since the change outlasts the run and no trace would repeat. The first version judged this before the second JVM, and so hid that JVM's better explanation of a monitor's draw.
+
+**Cost.** Lazy constants and static caches in machines are refused too. A change that is undone by the end of the search is missed, and so is an exit on another thread.
+
+**Test.** `BeyondTheMachineTest`.
