@@ -1,0 +1,19 @@
+"""A cluster has no witness. Nodes 1 and 2 are cut off together, and keep their clients. `recover --lost 1,2` gives them up.
+From then on they must confirm no write."""
+from scenes import *
+from machines import Machines
+
+
+class Unwitnessed(Machines):
+    def found(self, node, witness): return super().found(node, "none")
+
+
+c = Unwitnessed((0, 1, 2))
+need(c.wait(60) and insist(0, "SET", "k", "old") == "OK", "the first write")
+cut([0], [1, 2])
+for node in (1, 2): pause(c, node)
+time.sleep(5)
+need(c.recover("--lost", "1,2").returncode == 0 and insist(0, "SET", "k", "new") == "OK", "recover, and a write after it")
+for node in (1, 2): resume(c, node)
+write = insist(1, "SET", "j", "confirmed", limit=15)
+finish(int(write == "OK"), "a node that was given up answers a write with %r" % write)
