@@ -3,7 +3,7 @@
 **Open.** An independent review found it.
 
 **How it shows.** An edit that makes a goal unreachable leaves a partial sample, and the gate exits with 0.
-`GateTest.aPartialSampleIsNamedAndCountsForNoOtherRun` has such a goal. Under `--time`, the second JVM also replays a hang or a lack of progress only up to the state that shows it.
+`testing/known-issues/scripts/checker/gate-passes-an-unreachable-goal.py` shows it. Under `--time`, the second JVM also replays a hang or a lack of progress only up to the state that shows it.
 
 **Cause.** Within its time the gate cannot tell an unreachable goal from a rare one. Clean code left 39 of 279 checks partial in 170 s on four busy cores.
 
