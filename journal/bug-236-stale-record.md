@@ -22,7 +22,7 @@ It could count as a lost log for that one election, but a log that is lost stays
 
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
 
-That test also showed a loss which is **still open**. The directory's nodes freeze, a shard's folders go back to that moment within one boot, and the directory wakes without its mounts. It then vouches by its own marks, and the shard's nodes never read the witness.
-The fix to try: every start also compares its disk with the witness's starts, if it can read them.
+That test also showed a loss. The directory's nodes freeze, a shard's folders go back to that moment within one boot, and the directory wakes without its mounts. It then vouches by its own marks, and the shard's nodes never read the witness.
+So every start now also compares its disk with the marks in the witness. It goes on without them if the witness fails, or hangs for 2 s.
 
 **Tests.** `StaleRecordTest`, the cases marked B236 in `RestartCheckTest`, and the check `placement.old-disks.stale-record`.

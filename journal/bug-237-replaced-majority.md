@@ -16,6 +16,7 @@ So the directory now gives nothing back while it hears two replaced processes. T
 
 An independent test of that fix then showed two more losses. Originals that woke 8 s apart each took the record back, with trusted replicas. So a process that outlives its replacement now restarts, which makes its logs lost.
 And once the clones had been removed, the witness had no start of their ids. So a node that has been away also looks whether the record has removed it.
+A third came from originals that woke together: without leases they still elected each other, overwrote the third replica, and handed it the lead. So a replaced process that has missed another node's start too drops its logs' messages, as any node does between a pause and its next try of the witness.
 
 **Cost.** After a reboot without an orderly stop, an election from disks comes about 5 s later. It needs the witness even if the directory serves, or else `resume`.
 

@@ -25,9 +25,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * One node of a cluster: {@link #open} it, {@link #prepare} disks if the cluster is being founded,
@@ -326,8 +326,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** See {@link Network#restrict}. */
-  public void restrict(Set<Interface<?>> faces, BooleanSupplier condition) {
-    network.restrict(faces, condition);
+  public void restrict(Predicate<Interface<?>> condition) {
+    network.restrict(condition);
   }
 
   /** See {@link Network#roundTrip}. */

@@ -26,9 +26,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,8 +98,6 @@ public final class Network implements AutoCloseable {
 
   private record Exclusion(IntPredicate nodes, Set<Interface<?>> exempt) {}
 
-  private record Restriction(Set<Interface<?>> faces, BooleanSupplier condition) {}
-
   private final Settings settings;
   private final Codec codec;
   private final Listener listener;
@@ -109,7 +107,7 @@ public final class Network implements AutoCloseable {
   private final ConnectionLimiter connectionLimiter = new ConnectionLimiter();
   private final NameResolver resolver = new NameResolver();
   private volatile Exclusion exclusion = new Exclusion(_ -> false, Set.of());
-  private volatile Restriction restriction = new Restriction(Set.of(), () -> true);
+  private volatile Predicate<Interface<?>> restriction = _ -> true;
   private LamportClock clock = LamportClock.NONE;
   private String details = "";
   private Admission admission = Admission.EVERY_PEER;
@@ -257,9 +255,9 @@ public final class Network implements AutoCloseable {
     exclusion = new Exclusion(nodes, Set.copyOf(exempt));
   }
 
-  /** Drops every message for these interfaces, from and to any peer, unless the condition holds. */
-  public void restrict(Set<Interface<?>> faces, BooleanSupplier condition) {
-    restriction = new Restriction(Set.copyOf(faces), condition);
+  /** Drops every message from and to any peer whose interface does not meet the condition then. */
+  public void restrict(Predicate<Interface<?>> condition) {
+    restriction = condition;
   }
 
   /**
@@ -283,8 +281,7 @@ public final class Network implements AutoCloseable {
       count("runtime: messages from or to an excluded node");
       return false;
     }
-    Restriction rule = restriction;
-    return !rule.faces().contains(to.face()) || rule.condition().getAsBoolean();
+    return restriction.test(to.face());
   }
 
   /** Asks for {@link Listener#suspect}, until a matching {@link #unwatch}. */

@@ -229,6 +229,7 @@ public final class NodeAgent implements Machine<Object> {
         if (asker == start && !replaced) {
           boolean wasReporting = restartCheck.markToReport().isPresent();
           restartCheck.hearDirectory(mark, caughtUp, context);
+          restartCheck.lookAtTheWitness(topology, context);
           settle(context);
           if (!wasReporting && restartCheck.markToReport().isPresent()) {
             report(context);

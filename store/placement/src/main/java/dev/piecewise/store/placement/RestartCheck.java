@@ -29,6 +29,9 @@ final class RestartCheck {
   /** Far longer than an election takes. */
   static final int SILENT_DIRECTORY_TICKS = 15;
 
+  /** The first tick may come at once, so this is between one and two of them. */
+  private static final int LOOK_TICKS = 2;
+
   private final DiskMarks marks;
   private final String foundingWitness;
   private final RestartRules rules;
@@ -56,6 +59,13 @@ final class RestartCheck {
   private boolean hasComparedWithDirectory;
   private boolean isLogged;
   private boolean mustRestart;
+
+  /**
+   * For so much longer, it awaits a read of the witness though the directory has vouched for it. A
+   * directory that has been away, and cannot read the witness itself, lacks the latest marks.
+   */
+  private int lookTicksLeft;
+
   private boolean isOfAnotherHistory;
 
   /** Whether this start is in the witness, or need not be. */
@@ -80,12 +90,18 @@ final class RestartCheck {
     leaseTicksLeft = rules.leaseTicks();
     // The replicas of any other disk count as lost.
     mayHaveRival = leaseTicksLeft > 0 && marks.isOriginal();
+    lookTicksLeft =
+        rules.recordsEveryMark() && marks.isOriginal() && !mayHaveRival ? LOOK_TICKS : 0;
     this.marks = marks;
     this.foundingWitness = foundingWitness;
     ticksLeft = directoryTicks;
   }
 
   boolean hasPassed() {
+    return isWithoutRival() && lookTicksLeft == 0;
+  }
+
+  private boolean isWithoutRival() {
     return isOnRecord() && !mayHaveRival;
   }
 
@@ -151,6 +167,7 @@ final class RestartCheck {
     hasRecentTopology = true;
     isWitnessed = true;
     isRecordStale = false;
+    lookTicksLeft = 0;
     mayHaveRival = false;
   }
 
@@ -171,6 +188,17 @@ final class RestartCheck {
     if (logged.isPresent() && logged.get().start() == context.incarnation()) {
       isLogged = true;
       marks.onLogged();
+    }
+  }
+
+  void lookAtTheWitness(Topology topology, Context context) {
+    if (lookTicksLeft == 0 || !isOnRecord()) {
+      return;
+    }
+    if (witness(topology).equals(Witness.NONE)) {
+      lookTicksLeft = 0;
+    } else if (asked == null) {
+      askWitness(topology, context);
     }
   }
 
@@ -195,12 +223,19 @@ final class RestartCheck {
       context.mark("stale record found");
     } else {
       marks.compare(onRecord, context);
-      mayHaveRival &= marks.verdict() != DiskVerdict.OLD;
+      if (marks.verdict() == DiskVerdict.OLD) {
+        // The witness can show nothing worse.
+        mayHaveRival = false;
+        lookTicksLeft = 0;
+      }
     }
   }
 
   void tick(Topology topology, Context context) {
     ticksLeft = Math.max(0, ticksLeft - 1);
+    if (isOnRecord()) {
+      lookTicksLeft = Math.max(0, lookTicksLeft - 1);
+    }
     if (isAnnounced) {
       leaseTicksLeft = Math.max(0, leaseTicksLeft - 1);
     }
@@ -239,6 +274,8 @@ final class RestartCheck {
     String location = witness(topology);
     if (!isOnRecord() && asked == null && location.equals(comparedAt)) {
       askWitness(topology, context);
+    } else if (lookTicksLeft > 0) {
+      lookAtTheWitness(topology, context);
     } else if (rules.recordsEveryMark()
         && isOnRecord()
         && marks.isOriginal()
@@ -287,6 +324,11 @@ final class RestartCheck {
         marks.compare(marks.madeElsewhere(contents.starts()), context);
         mayHaveRival = false;
       }
+      case Witness.Contents contents when lookTicksLeft > 0 -> {
+        marks.compare(marks.madeElsewhere(contents.starts()), context);
+        lookTicksLeft = 0;
+        onMarkSynced(topology, context);
+      }
       case Witness.Contents contents when hasPassed() -> {
         // The read may have held up a mark.
         onMarkSynced(topology, context);
@@ -302,6 +344,7 @@ final class RestartCheck {
       }
       case Witness.Failed(_, String reason) -> {
         problem = Optional.of(reason);
+        lookTicksLeft = isOnRecord() ? 0 : lookTicksLeft;
         // The record is stale from now on, and a snapshot must show that without waiting for ticks.
         if (isBeingRecorded && marks.advanceBy(RestartRules.STALE_AT_MARKS, context)) {
           isBeingRecorded = false;
@@ -351,6 +394,7 @@ final class RestartCheck {
     }
     hasRecentTopology = true;
     comparedAt = contents.location();
+    lookTicksLeft = 0;
     isWitnessed |= !marks.isOriginal();
     onMarkSynced(topology, context);
     return adopts ? Optional.of(recorded.since(topology.epoch())) : Optional.empty();

@@ -418,6 +418,22 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  /** B236. */
+  @Test
+  void aDirectoryThatLacksTheLatestMarksDoesNotVouchAlone() {
+    Map<Bytes, Object> snapshot = node.snapshot();
+    node.pass(20);
+    DiskMark own = node.reported().orElseThrow();
+    node.rules = RestartRules.AFTER_A_CRASH;
+    node.restartOn(snapshot);
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    node.receive(new Witness.Contents(WITNESS, Optional.empty(), List.of(own)));
+    node.finishSyncs();
+
+    assertLostAndThenListed();
+  }
+
   private void outwaitTheLease() {
     node.rules = RestartRules.AFTER_AN_UNKNOWN_END;
     node.restart();

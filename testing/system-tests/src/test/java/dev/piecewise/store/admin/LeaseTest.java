@@ -68,6 +68,7 @@ class LeaseTest {
       MAJORITY.forEach(cluster::resume);
 
       assertNeverAnswers(cluster.connect(3), "k");
+      cluster.await("they do not lead each other", it -> it.ownerOf(0).leader() == null);
       assertNeverAnswers(cluster.connect(0), "k");
     }
   }

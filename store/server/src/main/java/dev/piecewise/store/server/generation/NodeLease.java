@@ -42,8 +42,13 @@ public final class NodeLease {
 
   private volatile Optional<DiskMark> ownMark = Optional.empty();
 
-  private long latestGeneration;
+  private volatile long latestGeneration;
   private long latestSerial;
+  private final Map<Integer, Long> peerSerials = new TreeMap<>();
+
+  /** Whether another node has started since this one last had a lease. */
+  private volatile boolean hasMissedAStart;
+
   private volatile boolean isReplaced;
   private volatile long renewedMillis = NEVER;
 
@@ -59,6 +64,19 @@ public final class NodeLease {
   /** Whether another process has started with this node's id since this one did. */
   public boolean isReplaced() {
     return isReplaced;
+  }
+
+  /** Only starts of the node's present generation count: a recovery has chosen this process. */
+  public boolean mayBeOneOfSeveralReplaced(long generation) {
+    return isReplaced && hasMissedAStart && generation == latestGeneration;
+  }
+
+  /** The witness has this mark of another node. */
+  public synchronized void onPeerOnRecord(DiskMark mark) {
+    if (mark.serial() > peerSerials.getOrDefault(mark.node(), 0L)) {
+      peerSerials.put(mark.node(), mark.serial());
+      hasMissedAStart = true;
+    }
   }
 
   /** The peers for lack of which it has run out. */
@@ -99,6 +117,9 @@ public final class NodeLease {
   /** The node has acted on all that a read of the present witness has shown. */
   public synchronized void onWitnessRead(long beganMillis) {
     excused.clear();
+    if (!isReplaced) {
+      hasMissedAStart = false;
+    }
     peers = List.of();
     askedMillis = NEVER;
     renewedMillis = Math.max(renewedMillis, beganMillis);

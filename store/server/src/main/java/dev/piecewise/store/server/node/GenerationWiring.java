@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import dev.piecewise.machine.Interface;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.runtime.NodeSettings;
 import dev.piecewise.runtime.StartRefused;
@@ -7,6 +8,7 @@ import dev.piecewise.runtime.Uptime;
 import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.LeaseRenewer;
@@ -21,7 +23,6 @@ import dev.piecewise.store.server.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
@@ -63,11 +64,13 @@ final class GenerationWiring implements AutoCloseable {
             (mark, itsGeneration) -> {
               if (mark.node() == node.id()) {
                 lease.onStartOnRecord(itsGeneration, mark.serial());
+              } else {
+                lease.onPeerOnRecord(mark);
               }
             });
     var peers = new LeaseRenewer.Peers(generation::possibleSurvivors, node::roundTrip);
     renewer = new LeaseRenewer(lease, poller, peers, Uptime.SYSTEM);
-    node.restrict(Set.of(Shard.REPLICA, Shard.CLIENT), this::mayAnswerPeers);
+    node.restrict(this::mayExchange);
     generation.listen(
         new NodeGeneration.Listener() {
           @Override
@@ -128,6 +131,15 @@ final class GenerationWiring implements AutoCloseable {
    */
   private boolean mayAnswerPeers() {
     return holdsLease() || (renewer.hasKeptRunning() && !lease.isReplaced());
+  }
+
+  private boolean mayExchange(Interface<?> face) {
+    if (face.equals(Raft.PEER)) {
+      // A log fences one replaced process. Two could elect each other, and overwrite the third.
+      return renewer.hasTriedLately()
+          && !lease.mayBeOneOfSeveralReplaced(generation.state().current().id());
+    }
+    return !(face.equals(Shard.REPLICA) || face.equals(Shard.CLIENT)) || mayAnswerPeers();
   }
 
   GenerationAdmin admin(WitnessAccess access) {

@@ -356,7 +356,7 @@ public final class StoreNode implements AutoCloseable {
 
   /** Once nothing more can be acknowledged, the disk needs no record to show that it is whole. */
   private void noteOrderlyStop() {
-    node.restrict(Set.copyOf(NodeWiring.interfaces()), () -> false);
+    node.restrict(_ -> false);
     generations.close();
     try {
       if (restartRules.equals(RestartRules.AFTER_A_STOP) || new RestartProgress(node).hasPassed()) {
