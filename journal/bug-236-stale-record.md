@@ -4,7 +4,7 @@
 
 **Cause.** Marks reached the witness only through the directory, and a record of any age confirmed a disk.
 
-**Fix.** Each node puts every mark in the witness itself. A disk that is three marks ahead of the record, the directory's or the witness's, [waits](../docs/old-disks.md#a-stale-record). It writes no mark meanwhile, so a second restart has the same doubt, and no row or message is new.
+**Fix.** Each node puts every mark in the witness itself. A disk that is three marks ahead of the record, the directory's or the witness's, [waits](../docs/old-disks.md#a-stale-record). It writes no mark meanwhile, so a second restart has the same doubt, and no row, nor any message between nodes, is new.
 `RestartProgress` ends the wait once leaders have cleared all the node's replicas.
 
 | Option | Why not |
@@ -17,8 +17,8 @@
 **Cost.** A power cut while the share is out, or takes over 2 s for a write, needs `resume`. Each node makes, syncs and deletes one empty file a second on the share, and lists a folder with a file for each node four times a second. That grows with the square of the nodes. By arithmetic, not measurement: 3 nodes read about 50 entries a second, 48 read 9,000, and 768 make 768 synced files and 3,072 listings, which read 2.4 million entries, or some 350 MB.
 Before, 768 nodes made one file and 768 listings of one entry. An ordinary share is unlikely to carry that. Leases would then fall back on pings between all pairs, and a power cut would need `resume`. A folder for each node would make it linear.
 
-An independent test showed two more costs. A second orderly stop during the share's outage needed `resume`, which is fixed. The other stays: if one node loses its peers and the share some seconds before it dies, an election from disks that needs it waits for `resume`.
-It could count as a lost log for that one election, but a log that is lost stays so, and most of them would then need `recover`.
+An independent test showed two more costs. A second orderly stop during the share's outage needed `resume`, which is fixed. And one node that had lost the share before it died held up every election from disks, though an erased disk would not have.
+Its logs now count as lost while the doubt lasts. That takes two new local messages, `DiskInDoubt`, which no check delivers to a real log. The doubt is not stored, or a majority of such disks would need `recover`.
 
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
 

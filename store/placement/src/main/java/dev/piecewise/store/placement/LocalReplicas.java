@@ -41,6 +41,8 @@ final class LocalReplicas {
   /** What those running ones that are listed were last told. */
   private final TreeMap<Integer, ReplicaLifecycle.ListedInTopology> listed = new TreeMap<>();
 
+  private final TreeSet<Integer> doubted = new TreeSet<>();
+
   /** Those that it should lead come first, so that they are dealt evenly to its threads. */
   static List<Integer> wantedOn(int node, Topology topology) {
     return topology.groups().stream()
@@ -85,6 +87,16 @@ final class LocalReplicas {
     for (int group : rolledBack) {
       if (isStaying(group) && toldOfRollback.add(group)) {
         context.send(tenant(group, context), new ReplicaLifecycle.DiskRolledBack());
+      }
+    }
+  }
+
+  /** Must come before {@link #list} too, and after {@link #tellOfRollback}. */
+  void tellOfDoubt(boolean isInDoubt, Context context) {
+    doubted.removeIf(group -> !isStaying(group));
+    for (int group : staying()) {
+      if (isInDoubt ? doubted.add(group) : doubted.remove(group)) {
+        context.send(tenant(group, context), new ReplicaLifecycle.DiskInDoubt(isInDoubt));
       }
     }
   }

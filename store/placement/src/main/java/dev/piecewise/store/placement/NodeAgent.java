@@ -498,7 +498,8 @@ public final class NodeAgent implements Machine<Object> {
     if (!hasPassed() && restartCheck.hasPassed()) {
       passedAt = topology.epoch();
     }
-    if (hasPassed()) {
+    if (hasPassed() || restartCheck.mayElectAsALostLog()) {
+      localReplicas.tellOfDoubt(!hasPassed(), context);
       localReplicas.list(topology, _ -> true, context);
     } else if (restartCheck.mayElectOnlyTheDirectory()) {
       localReplicas.list(topology, group -> group == ReplicaGroup.DIRECTORY, context);

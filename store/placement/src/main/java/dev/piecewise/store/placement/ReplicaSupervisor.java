@@ -49,6 +49,8 @@ public final class ReplicaSupervisor implements Machine<Object> {
           context.send(context.self(Resharding.SHARD), new Resharding.ShardMapUpdate(map));
         }
       }
+      case ReplicaLifecycle.DiskInDoubt(boolean isInDoubt) ->
+          context.send(context.self(Log.REPLICA), new Log.DiskInDoubt(isInDoubt));
       case ReplicaLifecycle.ListedInTopology(long membersEpoch, List<Integer> hosts) ->
           context.send(context.self(Log.REPLICA), new Log.ListedInTopology(membersEpoch, hosts));
       case ReplicaLifecycle.DiskRolledBack() ->

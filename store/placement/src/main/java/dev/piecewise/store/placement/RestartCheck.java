@@ -110,7 +110,14 @@ final class RestartCheck {
    * that have brought all its replicas up to date make up for that.
    */
   boolean lacksOnlyProofOfDisk() {
-    return (hasRecentTopology && isRecordStale) || (isOnRecord() && mayHaveRival);
+    return mayElectAsALostLog() || (isOnRecord() && mayHaveRival);
+  }
+
+  /**
+   * One disk that may be old is no worse than one that is erased, and must not stop an election.
+   */
+  boolean mayElectAsALostLog() {
+    return hasRecentTopology && isRecordStale;
   }
 
   private boolean isOnRecord() {

@@ -329,13 +329,18 @@ class RestartCheckTest {
       node.pass(10);
       assertThat(node.reported()).isEmpty();
       assertThat(node.sent(Witness.RecordStart.class)).isEmpty();
-      assertThat(notices()).isEmpty();
+      assertThat(notices())
+          .containsExactly(
+              new ReplicaLifecycle.DiskInDoubt(true),
+              new ReplicaLifecycle.ListedInTopology(0, List.of(0, 1, 2)));
       assertThat(node.status().witnessProblem()).contains(RestartRules.STALE_RECORD);
     }
 
     node.receive(new DirectoryProtocol.Resume(node.status().start(), 0));
     node.finishSyncs();
-    assertThat(notices()).singleElement().isInstanceOf(ReplicaLifecycle.ListedInTopology.class);
+    assertThat(notices())
+        .endsWith(new ReplicaLifecycle.DiskInDoubt(false))
+        .doesNotContain(new ReplicaLifecycle.DiskRolledBack());
   }
 
   /** B208. */

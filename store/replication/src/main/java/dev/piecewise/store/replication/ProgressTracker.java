@@ -84,7 +84,7 @@ final class ProgressTracker {
 
   /** If most are, a later leader may have committed on the logs that they lost. */
   private boolean isRefilling(int node) {
-    return node == self.node() ? log.isRefilling() : at(node).isRefilling();
+    return node == self.node() ? self.countsAsLost() : at(node).isRefilling();
   }
 
   /** Whether every member but one counts, and durably holds the log up to an index. */

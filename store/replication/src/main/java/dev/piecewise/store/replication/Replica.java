@@ -224,6 +224,12 @@ public final class Replica implements Machine<Object> {
           onStandingChanged(context);
         }
       }
+      case Log.DiskInDoubt(boolean isInDoubt) -> {
+        self.setDiskInDoubt(isInDoubt);
+        if (self.isListed()) {
+          onStandingChanged(context);
+        }
+      }
       case Log.DiskRolledBack() -> {
         if (self.witness().isSuspect()) {
           log.markRolledBack(context.disk());

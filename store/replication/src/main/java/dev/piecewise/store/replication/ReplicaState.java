@@ -45,6 +45,7 @@ final class ReplicaState {
   private Log.Open opening;
 
   private boolean forced;
+  private boolean isDiskInDoubt;
 
   /** Whether it has had a quorum only with suspects, since it last had a leader. */
   private boolean resuming;
@@ -97,7 +98,7 @@ final class ReplicaState {
         incarnation,
         epoch,
         isListed(),
-        log.isRefilling(),
+        countsAsLost(),
         commitFloor,
         log.place(),
         origin,
@@ -126,6 +127,14 @@ final class ReplicaState {
         || (commitFloor.stamp() != Log.NO_STAMP
             && commitFloor.position() > log.positionAt(index - 1)
             && commitFloor.isHeldBy(log, disk));
+  }
+
+  boolean countsAsLost() {
+    return log.isRefilling() || (isDiskInDoubt && epoch == IncarnationRecord.NO_EPOCH);
+  }
+
+  void setDiskInDoubt(boolean isInDoubt) {
+    isDiskInDoubt = isInDoubt;
   }
 
   boolean isListed() {

@@ -105,6 +105,22 @@ class StaleRecordTest {
     }
   }
 
+  @Test
+  void oneDiskWithAStaleRecordStopsNoElection() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--demote-after=0")) {
+      set(cluster, 0, "k", "saved");
+      List.of(0, 1).forEach(cluster::kill);
+      Scenes.unmount(cluster.witness());
+      Thread.sleep(SEVERAL_MARKS);
+      cluster.kill(2);
+      Scenes.mount(cluster.witness());
+
+      ALL.forEach(cluster::start);
+      assertHolds(cluster, 2, "k", "saved");
+      assertThat(cluster.marks("stale record found", 2)).isPositive();
+    }
+  }
+
   private static void reboot(TestCluster cluster, int node) throws IOException {
     Files.writeString(cluster.data(node).resolve("running"), "an earlier boot");
     cluster.start(node);

@@ -172,6 +172,11 @@ public final class Log {
   public record DiskRolledBack() implements Request {}
 
   /**
+   * From the owner: while the disk may have gone back, the log counts as lost. Nothing is stored.
+   */
+  public record DiskInDoubt(boolean isInDoubt) implements Request {}
+
+  /**
    * From the owner, once the log does not need this replica. It says {@link Closing}, waits for
    * {@link Closed}, erases its entries, says {@link Erased} and stops. So nothing of this life is
    * left on a local link when the name is used again.

@@ -44,6 +44,9 @@ public final class ReplicaLifecycle {
   /** The node's disk has gone back. See {@code Log.DiskRolledBack}. It comes before a listing. */
   public record DiskRolledBack() implements Notice {}
 
+  /** See {@code Log.DiskInDoubt}. A doubt comes before a listing. */
+  public record DiskInDoubt(boolean isInDoubt) implements Notice {}
+
   /** Where the shards are now. */
   public record ShardMapUpdate(ShardMap map) implements Notice {}
 

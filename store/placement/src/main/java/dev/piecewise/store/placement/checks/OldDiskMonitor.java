@@ -54,6 +54,7 @@ public final class OldDiskMonitor implements Monitor {
 
     boolean hasHeardTheDirectory;
     boolean isWarned;
+    boolean isInDoubt;
     boolean isOnRecord;
 
     /** Whether its replica was listed in this start with no word of a rollback. */
@@ -158,6 +159,12 @@ public final class OldDiskMonitor implements Monitor {
               Math.max(node(to.node()).forgiven, node(to.node()).shownBefore);
       case Event.Sent(Ref<?> to, ReplicaLifecycle.ListedInTopology _, _) ->
           onListed(node(to.node()), isWatched(to));
+      case Event.Sent(Ref<?> to, ReplicaLifecycle.DiskInDoubt(boolean isInDoubt), _) -> {
+        node(to.node()).isInDoubt = isInDoubt;
+        if (!isInDoubt) {
+          onListed(node(to.node()), isWatched(to));
+        }
+      }
       default -> {}
     }
   }
@@ -176,6 +183,7 @@ public final class OldDiskMonitor implements Monitor {
     }
     node.hasHeardTheDirectory = false;
     node.isWarned = false;
+    node.isInDoubt = false;
     node.isOnRecord = false;
     node.counts = false;
   }
@@ -198,8 +206,9 @@ public final class OldDiskMonitor implements Monitor {
         "a replica is listed only by a topology as late as any told before its node started");
     boolean hasAlwaysBeenIntact = !node.hasGoneBack && !node.isErased;
     Require.that(
-        node.isOnRecord || !hasAlwaysBeenIntact, "a start is on record before its replicas count");
-    node.counts |= isWatched && !node.isWarned;
+        node.isOnRecord || node.isInDoubt || !hasAlwaysBeenIntact,
+        "a start is on record before its replicas count");
+    node.counts |= isWatched && !node.isWarned && !node.isInDoubt;
   }
 
   private boolean isWatched(Ref<?> tenant) {

@@ -25,6 +25,7 @@ final class RecordEvidenceMonitor implements Monitor {
     boolean isAnnounced;
     boolean hasLookedAgain;
     boolean lists;
+    boolean isInDoubt;
   }
 
   private final TreeMap<Integer, Start> starts = new TreeMap<>();
@@ -48,7 +49,11 @@ final class RecordEvidenceMonitor implements Monitor {
   /** The nodes that list their replicas on a disk which has never been found old. */
   private static Stream<Integer> believed(View view) {
     return view.only(RecordEvidenceMonitor.class).starts.keySet().stream()
-        .filter(node -> startOf(node, view).lists && historyOf(node, view).coversBelow() == 0);
+        .filter(
+            node ->
+                startOf(node, view).lists
+                    && !startOf(node, view).isInDoubt
+                    && historyOf(node, view).coversBelow() == 0);
   }
 
   private static Start startOf(int node, View view) {
@@ -76,6 +81,8 @@ final class RecordEvidenceMonitor implements Monitor {
       }
       case Event.Delivered(Ref<?> to, Witness.StartRecorded _) -> start(to).isAnnounced = true;
       case Event.Sent(Ref<?> to, ReplicaLifecycle.ListedInTopology _, _) -> start(to).lists = true;
+      case Event.Sent(Ref<?> to, ReplicaLifecycle.DiskInDoubt(boolean isInDoubt), _) ->
+          start(to).isInDoubt = isInDoubt;
       default -> {}
     }
   }

@@ -150,7 +150,7 @@ public final class LogModel implements SharedModel<Log.Request> {
           involved.addAll(founders);
         }
       }
-      case Log.ListedInTopology _, Log.DiskRolledBack _ -> {}
+      case Log.ListedInTopology _, Log.DiskRolledBack _, Log.DiskInDoubt _ -> {}
       case Log.VerifyDependency _,
           Log.DependenciesVerified _,
           Log.RollbackCheck _,
@@ -222,7 +222,7 @@ public final class LogModel implements SharedModel<Log.Request> {
                   reign,
                   new LeadershipStart(
                       LogDependency.startOf(start.shard()).after(start.position()))));
-      case Log.ListedInTopology _, Log.DependencyMessage _ -> Optional.empty();
+      case Log.ListedInTopology _, Log.DiskInDoubt _, Log.DependencyMessage _ -> Optional.empty();
       default -> Optional.of(message);
     };
   }
