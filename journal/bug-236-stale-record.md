@@ -17,12 +17,8 @@
 **Cost.** A power cut while the share is out, or takes over 2 s for a write, needs `resume`. Each node makes, syncs and deletes one empty file a second on the share, and lists a folder with a file for each node four times a second. That grows with the square of the nodes. By arithmetic, not measurement: 3 nodes read about 50 entries a second, 48 read 9,000, and 768 make 768 synced files and 3,072 listings, which read 2.4 million entries, or some 350 MB.
 Before, 768 nodes made one file and 768 listings of one entry. An ordinary share is unlikely to carry that. Leases would then fall back on pings between all pairs, and a power cut would need `resume`. A folder for each node would make it linear.
 
-An independent test showed two more costs. A second orderly stop during the share's outage needed `resume`, which is fixed. And one node that had lost the share before it died held up every election from disks, though an erased disk would not have.
-Its logs now count as lost while the doubt lasts. That takes two new local messages, `DiskInDoubt`, which no check delivers to a real log. The doubt is not stored, or a majority of such disks would need `recover`.
+An independent test of this fix showed [B341](bug-341-directory-vouches-alone.md), [B342](bug-342-unplugged-node.md) and [B343](bug-343-second-orderly-stop.md).
 
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
-
-That test also showed a loss. The directory's nodes freeze, a shard's folders go back to that moment within one boot, and the directory wakes without its mounts. It then vouches by its own marks, and the shard's nodes never read the witness.
-So every start now also compares its disk with the marks in the witness. It goes on without them if the witness fails, or hangs for 2 s.
 
 **Tests.** `StaleRecordTest`, the cases marked B236 in `RestartCheckTest`, and the check `placement.old-disks.stale-record`.

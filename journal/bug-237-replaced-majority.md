@@ -14,9 +14,7 @@
 **What failed.** The first fix passed the bug's script, and failed `LeaseTest`. Once the clones fall silent, the originals' own directory gave both the record back, by the rule for one replaced process. I had assumed that this makes their logs lost, but a replica that is trusted ignores that notice.
 So the directory now gives nothing back while it hears two replaced processes. To restart a replaced process at once was rejected: it would take the record, and the two would restart each other for ever.
 
-An independent test of that fix then showed two more losses. Originals that woke 8 s apart each took the record back, with trusted replicas. So a process that outlives its replacement now restarts, which makes its logs lost.
-And once the clones had been removed, the witness had no start of their ids. So a node that has been away also looks whether the record has removed it.
-A third came from originals that woke together: without leases they still elected each other, overwrote the third replica, and handed it the lead. So a replaced process that has missed another node's start too drops its logs' messages, as any node does between a pause and its next try of the witness.
+An independent test of that fix then showed [B339](bug-339-originals-take-the-shard-back.md) and [B340](bug-340-removed-originals.md).
 
 **Cost.** After a reboot without an orderly stop, an election from disks comes about 5 s later. It needs the witness even if the directory serves, or else `resume`.
 
