@@ -11,3 +11,5 @@
 **Cost.** A plan over several suites runs their checks again, unless they are filtered out, as `StorePlanTest` does.
 
 **Test.** `UnrunWorkTest.aCheckThatOnlyAPlanListsIsRun`.
+
+**What a second independent test found.** The second JVM missed a plan's check if the suite overrode `find`. `Suite.checkOf` now looks in the plans.

@@ -13,3 +13,5 @@ The store's own model of a shard was refused at once, in 26 checks: `VoteCommuta
 **Cost.** Code that relied on such a comparison is refused. Each `==` on objects other than enums passes a hook. Strings, boxed numbers and immutable collections are not judged.
 
 **Test.** `IdentityTest.equalRecordsMayNotBeToldApart`.
+
+**What a second independent test found.** Any `equals` after `==` counted as a shortcut, which hid a bug, and one through an accessor did not. Both must now have the same operands. A harmless `if (next != current)` on equal records is still refused.

@@ -11,3 +11,5 @@
 **Cost.** A fix that adds a choice to the last step makes its trace inconclusive, so `staysFixed` needs its patch.
 
 **Test.** `UnrunWorkTest`.
+
+**What a second independent test found.** A new choice could take the trace's answer and return, so that the answers were the same. A replay of machines now also tries up to 64 other answers in its last step.

@@ -8,6 +8,8 @@
 
 **Fix.** An exit on a watched thread throws, and is a violation. The agent tells of each static field that a search uses. A pass becomes `inconclusive` if one was written, or its contents differ at the end from when they were first read. It is no violation, since the change outlasts the run and no trace would repeat. The first version judged this before the second JVM, and so hid that JVM's better explanation of a monitor's draw.
 
-**Cost.** Lazy constants and static caches in machines are refused too. A change that is undone by the end of the search is missed, and so is an exit on another thread.
+**Cost.** Lazy constants and static caches in machines are refused too. A change that comes after a field's first reads and is undone by the end of the search is missed, and so is an exit on another thread.
 
 **Test.** `BeyondTheMachineTest`.
+
+**What a second independent test found.** The first fix compared snapshots, and skipped enums. It missed a table in an enum, one beside a lock, and one that was cleared again. It overflowed the stack on a deep constant, ran a record's constructor inside a handler, and refused a cached hash code. `ReachableContents` replaces the snapshots, and the first reads compare too.

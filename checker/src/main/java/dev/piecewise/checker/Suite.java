@@ -28,10 +28,16 @@ public interface Suite {
 
   /** It may also build checks that are not listed. Those run only by their full names. */
   default Optional<Check> find(String name) {
-    return Optional.ofNullable(byName(checks()).get(name))
+    return Optional.ofNullable(byName(checks()).get(name));
+  }
+
+  /** A check that a suite finds, or that one of its plans rests on. */
+  static Optional<Check> checkOf(Suite suite, String name) {
+    return suite
+        .find(name)
         .or(
             () ->
-                plans().stream()
+                suite.plans().stream()
                     .flatMap(plan -> plan.checks().stream())
                     .filter(check -> check.name().equals(name))
                     .findFirst());

@@ -9,6 +9,8 @@ import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A handler that reaches past its own state, to static fields or to the JVM, never passes. */
@@ -45,6 +47,70 @@ class BeyondTheMachineTest {
   @Test
   void soIsAStaticNumber() {
     assertNamed(between(Follower::new, Follower::new), "Follower.leader");
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker") // That is its bug.
+  enum Singleton {
+    INSTANCE;
+    final Map<String, String> table = new ConcurrentHashMap<>();
+  }
+
+  static final class Doer extends Idle {
+    final Runnable deed;
+
+    Doer(Runnable deed) {
+      this.deed = deed;
+    }
+
+    @Override
+    public void start(Context context) {
+      deed.run();
+    }
+  }
+
+  private static Check doing(Runnable deed) {
+    return between(() -> new Doer(deed), Idle::new);
+  }
+
+  @Test
+  void soIsAConcurrentTableInAnEnum() {
+    assertNamed(doing(() -> Singleton.INSTANCE.table.put("k", "v")), "Singleton.INSTANCE");
+  }
+
+  private static final Map<String, String> SCRATCH = new TreeMap<>();
+
+  @Test
+  void soIsATableThatIsClearedAgain() {
+    assertNamed(
+        doing(
+            () -> {
+              SCRATCH.put("k", "v");
+              SCRATCH.clear();
+            }),
+        "SCRATCH");
+  }
+
+  static final class Link {
+    static final Link CHAIN =
+        Stream.iterate(new Link(null), Link::new).skip(50_000).findFirst().orElseThrow();
+
+    final Link next;
+    private int hash;
+
+    Link(Link next) {
+      this.next = next;
+    }
+
+    int cachedHash() {
+      hash = hash == 0 ? 7 : hash;
+      return hash;
+    }
+  }
+
+  @Test
+  void aConstantMayBeDeepAndCacheItsHashCode() {
+    assertThat(doing(() -> Link.CHAIN.cachedHash()).run(OPTIONS).verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
   }
 
   private static void assertNamed(Check check, String field) {

@@ -13,7 +13,9 @@ import dev.piecewise.machine.Require;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,46 @@ class IdentityTest {
                 .run(OPTIONS)
                 .verdict())
         .isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  private static final Attempt FIRST = new Attempt("k");
+
+  @Test
+  @SuppressWarnings("ReferenceEquality") // That is what is tested.
+  void onlyAnEqualsOfTheSameOperandsMakesAShortcut() {
+    var held = Optional.of(FIRST);
+    Check shortcut =
+        busThat(_ -> Require.that(held.get() == FIRST || held.get().equals(FIRST), "equal"));
+    assertThat(shortcut.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    Check unrelated =
+        busThat(
+            bus ->
+                Require.that(
+                    (Object) held.get() == FIRST && !((Object) bus.listener).equals(bus.then),
+                    "same"));
+    assertThat(violationOf(unrelated).promise()).contains("compares two equal values");
+  }
+
+  private static final Consumer<String> OVER_A_SET = knowing(Set.of("a", "b"));
+
+  private static Consumer<String> knowing(Set<String> names) {
+    return name -> Require.that(names.contains(name), "it is known");
+  }
+
+  @Test
+  void aConstantLambdaMayCaptureASet() {
+    Check check =
+        between(
+            () -> new Greeter(1, 2),
+            () ->
+                new Bus(
+                    bus -> {
+                      Require.that(
+                          bus.listeners.size() == 3 || bus.listeners.contains(OVER_A_SET),
+                          "it is there");
+                      bus.listeners.add(OVER_A_SET);
+                    }));
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
   }
 
   static final class Scripted extends Idle {

@@ -16,6 +16,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +65,11 @@ class UnrunWorkTest {
     @Override
     public List<Check> checks() {
       return List.of(uses);
+    }
+
+    @Override
+    public Optional<Check> find(String name) {
+      return Optional.of(uses).filter(it -> it.name().equals(name));
     }
 
     @Override
@@ -134,6 +140,25 @@ class UnrunWorkTest {
       }
       Require.that(!context.chooseBoolean() || fixed, "either way is right");
     }
+  }
+
+  static final class Shirker extends Idle {
+    @Override
+    public void start(Context context) {
+      if (!context.chooseBoolean()) {
+        new Chooser(false, false).start(context);
+      }
+    }
+  }
+
+  @Test
+  void aNewChoiceThatLeadsPastTheBugDoesNotHideIt(@TempDir Path folder) {
+    Path trace =
+        between(() -> new Chooser(false, false), Idle::new)
+            .run(OPTIONS.traces(folder))
+            .trace()
+            .orElseThrow();
+    assertThat(between(Shirker::new, Idle::new).replay(trace).violation()).isPresent();
   }
 
   @Test

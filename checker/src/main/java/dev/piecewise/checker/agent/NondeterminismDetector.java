@@ -269,7 +269,7 @@ public final class NondeterminismDetector {
 
   private void readsStatic(String field, Object value) {
     StaticUses uses = staticUses();
-    if (uses != null && !uses.has(field) && !isInitializing(CallStack.now())) {
+    if (uses != null && !uses.readAgain(field) && !isInitializing(CallStack.now())) {
       uses.read(field, value);
     }
   }

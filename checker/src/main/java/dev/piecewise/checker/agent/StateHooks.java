@@ -11,6 +11,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +25,8 @@ final class StateHooks {
   /** In these, {@code ==} only saves work. */
   private static final Set<String> COMPARISONS = Set.of("equals", "compare", "compareTo");
 
-  /** What may lie between the two tests of {@code a == b || (a != null && a.equals(b))}. */
-  private static final Set<Opcode> OF_A_SHORTCUT =
-      Set.of(
-          Opcode.GETFIELD,
-          Opcode.IFNULL,
-          Opcode.IFNONNULL,
-          Opcode.ICONST_0,
-          Opcode.ICONST_1,
-          Opcode.IRETURN);
+  /** How far {@code equals} may follow its shortcut: {@code a == b || a.equals(b)}. */
+  private static final int LONGEST_SHORTCUT = 20;
 
   private final List<Instruction> instructions = new ArrayList<>();
   private final boolean isComparison;
@@ -75,7 +69,7 @@ final class StateHooks {
       String name =
           access.owner().asInternalName().replace('/', '.') + '.' + access.name().stringValue();
       if (trap == Trap.READS_STATIC) {
-        trap.tellUnlessEnum(code.getstatic(access.field()).ldc(name));
+        trap.fire(code.getstatic(access.field()).ldc(name)).pop();
       } else {
         trap.tell(code.ldc(name));
       }
@@ -105,11 +99,41 @@ final class StateHooks {
   }
 
   private boolean leadsToEquals(int branch) {
-    for (Instruction later : instructions.subList(branch + 1, instructions.size())) {
-      if (!(later instanceof LoadInstruction) && !OF_A_SHORTCUT.contains(later.opcode())) {
-        return later instanceof InvokeInstruction call && call.name().equalsString("equals");
+    List<String> operands = operandsOf(branch);
+    int end = Math.min(instructions.size(), branch + LONGEST_SHORTCUT);
+    for (int at = branch + 1; at < end && !operands.isEmpty(); at++) {
+      if (instructions.get(at) instanceof InvokeInstruction call
+          && call.name().equalsString("equals")
+          && operandsOf(at).equals(operands)) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** An instruction's two operands, sorted. Empty unless both are paths such as {@code a.b.c()}. */
+  private List<String> operandsOf(int user) {
+    var operands = new ArrayList<String>();
+    var path = new StringBuilder();
+    for (int at = user - 1; at >= 0 && operands.size() < 2; at--) {
+      Instruction instruction = instructions.get(at);
+      switch (instruction) {
+        case LoadInstruction load -> path.append(' ').append(load.slot());
+        case FieldInstruction field -> path.append(' ').append(field.name().stringValue());
+        case InvokeInstruction call
+            when call.opcode() != Opcode.INVOKESTATIC && call.typeSymbol().parameterCount() == 0 ->
+            path.append(' ').append(call.name().stringValue());
+        case TypeCheckInstruction _ -> {}
+        default -> {
+          return List.of();
+        }
+      }
+      if (instruction instanceof LoadInstruction || instruction.opcode() == Opcode.GETSTATIC) {
+        operands.add(path.toString());
+        path.setLength(0);
+      }
+    }
+    operands.sort(null);
+    return operands;
   }
 }

@@ -4,8 +4,8 @@ package dev.piecewise.checker.agent;
  * Is told of the static fields that watched code uses outside initializers, by their full names.
  */
 public interface StaticUses {
-  /** Whether it has been told of this one, so that further reads are no news. */
-  boolean has(String field);
+  /** Takes note of a read if it knows the field already, and returns whether it does. */
+  boolean readAgain(String field);
 
   void read(String field, Object value);
 

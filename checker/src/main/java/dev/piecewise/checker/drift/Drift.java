@@ -146,18 +146,17 @@ public final class Drift {
   public static Optional<Check> findIn(Suite suite, String name) {
     Matcher derived = CAST_NAME.matcher(name);
     return derived.matches()
-        ? suite
-            .find(derived.group(1))
+        ? Suite.checkOf(suite, derived.group(1))
             .flatMap(
                 _ -> find(name, Stream.concat(Stream.of(suite), Suite.all().stream()).toList()))
-        : suite.find(name);
+        : Suite.checkOf(suite, name);
   }
 
   /** Finds a check by the name in a trace, which may be that of one with real pieces put back. */
   public static Optional<Check> find(String name, List<? extends Suite> suites) {
     Matcher derived = CAST_NAME.matcher(name);
     if (!derived.matches()) {
-      return suites.stream().flatMap(suite -> suite.find(name).stream()).findFirst();
+      return suites.stream().flatMap(suite -> Suite.checkOf(suite, name).stream()).findFirst();
     }
     ModelImplementations modelImplementations = new Drift(suites).modelImplementations;
     Optional<ConcretizedCheck> cast = find(derived.group(1), suites).map(ConcretizedCheck::of);

@@ -6,6 +6,7 @@ import dev.piecewise.checker.Replay;
 import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.drive.LibraryReplayer;
 import dev.piecewise.checker.secondjvm.ReplayServer;
+import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
@@ -17,12 +18,15 @@ import dev.piecewise.checker.trace.StepMatching;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.World;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Runs a trace again on one thread, under audit. After a step that goes differently it carries on
  * as well as it can, so that an old trace still guards against its bug after the code has changed.
  */
 public final class Replayer {
+  private static final int MOST_OTHER_CHOICES = 64;
+
   private Replayer() {}
 
   /** The second JVM, which replays what the first has found. */
@@ -54,6 +58,36 @@ public final class Replayer {
     }
   }
 
+  /** A new choice may have taken the trace's answer, and so have led the last step past the bug. */
+  private static void tryOtherChoices(
+      CheckSession checkSession, List<Step> steps, Trace trace, ReplayComparison replayComparison) {
+    if (steps.isEmpty() || steps.getLast().choices().isEmpty()) {
+      return;
+    }
+    World before = checkSession.newWorld(false);
+    before.retrace(steps.subList(0, steps.size() - 1), 0);
+    if (before.dyingNode().isPresent()) {
+      return;
+    }
+    Supplier<World> copies = before.copies();
+    Choices choices = Choices.following(List.of());
+    for (int tried = 0; choices != null && tried < MOST_OTHER_CHOICES; tried++) {
+      World world = copies.get();
+      try {
+        world.take(steps.getLast().input(), choices, steps.getLast().cut());
+      } catch (Counterexample found) {
+        if (found.violation.headline().equals(trace.headline())) {
+          Trace.Entry last = trace.entries().getLast();
+          replayComparison.compare(
+              last,
+              Trace.Entry.of(world.history().last(), world.lastReaction()).named(last.input()));
+          throw found;
+        }
+      }
+      choices = choices.next();
+    }
+  }
+
   private static World run(
       CheckSession checkSession,
       Trace trace,
@@ -75,6 +109,9 @@ public final class Replayer {
             entry,
             Trace.Entry.of(world.history().last(), world.lastReaction()).named(entry.input()));
       }
+    }
+    if (!trace.headline().isEmpty() && replayComparison.isOnCourse()) {
+      tryOtherChoices(checkSession, world.history().steps(), trace, replayComparison);
     }
     if (world.dyingNode().isEmpty()) {
       ConfirmedViolation.judgeEnd(checkSession, world, trace.headline());

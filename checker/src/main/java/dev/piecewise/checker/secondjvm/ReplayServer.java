@@ -122,7 +122,7 @@ public final class ReplayServer {
     return check != null || request.suite() == null
         ? check
         : NondeterminismDetector.watch(
-                () -> instanceOf(request.suite()).find(request.check()).orElse(null))
+                () -> Suite.checkOf(instanceOf(request.suite()), request.check()).orElse(null))
             .value();
   }
 

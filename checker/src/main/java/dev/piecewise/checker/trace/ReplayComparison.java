@@ -56,6 +56,11 @@ public final class ReplayComparison {
     }
   }
 
+  /** Whether nothing has differed but what the last step did. */
+  public boolean isOnCourse() {
+    return divergence == null || (allTaken && sameChoices && divergedAt >= trace.entries().size());
+  }
+
   public Replay held() {
     if (step > 0 && !anyTaken) {
       return undecided("no step of the trace is possible any more, so it shows nothing");
@@ -96,8 +101,7 @@ public final class ReplayComparison {
     report.append('\n').append(divergence == null ? sentence : divergence);
     report.append(divergence != null && undecided ? "\n" + sentence : "");
     boolean held = outcome == Replay.Outcome.HELD;
-    boolean strayed =
-        divergence != null && (!allTaken || !sameChoices || divergedAt < trace.entries().size());
+    boolean strayed = !isOnCourse();
     if (held && strayed) {
       report.append(
           "\n"

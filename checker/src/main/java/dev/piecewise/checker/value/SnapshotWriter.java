@@ -49,9 +49,6 @@ final class SnapshotWriter {
   /** How many times so far an object that can change was met. */
   private int mutables;
 
-  /** How many immutable sets and maps were met so far. A copy has stand-ins for them. */
-  private int fixedTables;
-
   /** The numbers of the lambdas that copies share with the original. */
   private final BitSet keptLambdas = new BitSet();
 
@@ -137,12 +134,10 @@ final class SnapshotWriter {
         token(Values.toleratesNull(object));
       }
       case FIXED_SET -> {
-        fixedTables++;
         addAll(classLayout.kind, null, sortedKeys((Set<?>) object));
         token(Values.toleratesNull(object));
       }
       case FIXED_MAP -> {
-        fixedTables++;
         addMap(classLayout.kind, (Map<?, ?>) object, false);
         token(Values.toleratesNull(object));
       }
@@ -171,9 +166,12 @@ final class SnapshotWriter {
       token(new ObjectSnapshot.Again(index));
       return;
     }
-    int before = mutables + fixedTables;
+    int before = mutables;
+    int unrulyBefore = unruly;
     addAll(Kind.LAMBDA, classLayout, Values.parts(lambda, classLayout));
-    if (mutables + fixedTables == before) {
+    if (mutables == before) {
+      unruly = unrulyBefore; // Its sets get no stand-ins. The agent sees if their order shows.
+
       keptLambdas.set(seen.meet(lambda));
       token(new ObjectSnapshot.Kept(lambda, null));
     } else {
