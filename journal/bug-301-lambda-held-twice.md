@@ -12,4 +12,4 @@
 
 **Test.** `IdentityTest`, which also compares the sharing in 2,000 generated graphs with that in their copies. The generated systems of the naive oracle were not extended.
 
-**What a second independent test found.** A constant lambda that captured a `Set.of` was still copied, to give the set a stand-in. It is kept now, since the agent sees that set's order anyway.
+**What a second independent test found (B361).** A constant lambda that captured a `Set.of` was still copied, to give the set a stand-in. It is kept now, since the agent sees that set's order anyway.

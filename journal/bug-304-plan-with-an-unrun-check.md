@@ -12,4 +12,4 @@
 
 **Test.** `UnrunWorkTest.aCheckThatOnlyAPlanListsIsRun`.
 
-**What a second independent test found.** The second JVM missed a plan's check if the suite overrode `find`. `Suite.checkOf` now looks in the plans.
+**What a second independent test found (B367).** The second JVM missed a plan's check if the suite overrode `find`. `Suite.checkOf` now looks in the plans.

@@ -14,4 +14,4 @@ The store's own model of a shard was refused at once, in 26 checks: `VoteCommuta
 
 **Test.** `IdentityTest.equalRecordsMayNotBeToldApart`.
 
-**What a second independent test found.** Any `equals` after `==` counted as a shortcut, which hid a bug, and one through an accessor did not. Both must now have the same operands. A harmless `if (next != current)` on equal records is still refused.
+**What a second independent test found (B360 and B366).** Any `equals` after `==` counted as a shortcut, which hid a bug, and one through an accessor did not. Both must now have the same operands. A harmless `if (next != current)` on equal records is still refused.

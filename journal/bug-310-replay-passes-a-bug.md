@@ -12,4 +12,4 @@
 
 **Test.** `UnrunWorkTest`.
 
-**What a second independent test found.** A new choice could take the trace's answer and return, so that the answers were the same. A replay of machines now also tries up to 64 other answers in its last step.
+**What a second independent test found (B362).** A new choice could take the trace's answer and return, so that the answers were the same. A replay of machines now also tries up to 64 other answers in its last step.

@@ -12,4 +12,4 @@
 
 **Test.** `BeyondTheMachineTest`.
 
-**What a second independent test found.** The first fix compared snapshots, and skipped enums. It missed a table in an enum, one beside a lock, and one that was cleared again. It overflowed the stack on a deep constant, ran a record's constructor inside a handler, and refused a cached hash code. `ReachableContents` replaces the snapshots, and the first reads compare too.
+**What a second independent test found (B357 to B359, and B363 to B365).** The first fix compared snapshots, and skipped enums. It missed a table in an enum, one beside a lock, and one that was cleared again. It overflowed the stack on a deep constant, ran a record's constructor inside a handler, and refused a cached hash code. `ReachableContents` replaces the snapshots, and the first reads compare too.
