@@ -161,30 +161,51 @@ final class NodeConnections {
    * @throws ExecutionException with a {@link RedisCommandExecutionException} for an error reply
    */
   List<String> call(Request request) throws ExecutionException, InterruptedException {
-    boolean isRead = request.command().equals(Keyword.MGET);
-    BlockedKeys known = isRead ? blockedForReads : blockedForWrites;
-    List<String> blocked = known.among(request.keys());
+    if (request.command().equals(Keyword.MGET)) {
+      probe(blockedForReads.among(request.keys()));
+      return sendAndMark(request, blockedForReads, false).get();
+    }
+    boolean slow =
+        request.command().equals(Keyword.SCAN) || !blockedForWrites.among(request.keys()).isEmpty();
+    return sendAndMark(request, blockedForWrites, slow).get();
+  }
+
+  /**
+   * Throws unless all these keys can be read again. Each is tried alone, since a refusal does not
+   * say which key it is for.
+   */
+  private void probe(List<String> keys) throws ExecutionException, InterruptedException {
     // A node runs one connection's reads of a key in turn, so their waits would add up.
-    List<String> probed = isRead ? blocked : List.of();
-    if (!known.beginProbe(probed)) {
+    if (!blockedForReads.beginProbe(keys)) {
       throw new ExecutionException(
           new RedisException("another read is still waiting for one of these keys"));
     }
-    long beganNanos = System.nanoTime();
     try {
-      boolean slow = request.command().equals(Keyword.SCAN) || !blocked.isEmpty();
-      List<String> reply = send(request.command(), request.arguments(), slow).get();
-      known.remove(blocked);
-      return reply;
-    } catch (ExecutionException failure) {
-      if (NodeConnection.isReply(failure.getCause(), "TRYAGAIN", "REFUSED", "INDOUBT")
-          && System.nanoTime() - beganNanos > LONG_WAIT.toNanos()) {
-        known.add(request.keys());
-      }
-      throw failure;
+      CompletableFuture.allOf(
+              keys.stream()
+                  .map(key -> new Request(Keyword.MGET, List.of(key), List.of(key)))
+                  .map(read -> sendAndMark(read, blockedForReads, true))
+                  .toArray(CompletableFuture<?>[]::new))
+          .get();
     } finally {
-      known.endProbe(probed);
+      blockedForReads.endProbe(keys);
     }
+  }
+
+  private CompletableFuture<List<String>> sendAndMark(
+      Request request, BlockedKeys blocked, boolean slow) {
+    long beganNanos = System.nanoTime();
+    return send(request.command(), request.arguments(), slow)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure == null && slow) {
+                blocked.remove(request.keys());
+              } else if (failure != null
+                  && NodeConnection.isReply(failure.getCause(), "TRYAGAIN", "REFUSED", "INDOUBT")
+                  && System.nanoTime() - beganNanos > LONG_WAIT.toNanos()) {
+                blocked.add(request.keys());
+              }
+            });
   }
 
   private CompletableFuture<List<String>> send(

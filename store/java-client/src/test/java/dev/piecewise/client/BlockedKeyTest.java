@@ -32,6 +32,7 @@ class BlockedKeyTest {
   private final Map<String, Socket> lastSocketByWord = new ConcurrentHashMap<>();
   private final CountDownLatch probeArrived = new CountDownLatch(1);
   private final CountDownLatch released = new CountDownLatch(1);
+  private volatile boolean keepsReadsWaiting;
   private ServerSocket node;
   private PiecewiseClient client;
 
@@ -60,6 +61,7 @@ class BlockedKeyTest {
   @Test
   void itIsReadOnAnotherConnectionAndByOneThreadUntilItIsFree() throws Exception {
     assertThatThrownBy(() -> client.get("held")).hasMessage("REFUSED");
+    keepsReadsWaiting = true;
     var probe = threads.submit(() -> client.get(List.of("held", "probe")));
     probeArrived.await();
 
@@ -72,6 +74,22 @@ class BlockedKeyTest {
     probe.get();
     assertThat(client.get("held")).contains("1");
     assertThat(lastSocketByWord.get("held")).isSameAs(lastSocketByWord.get("free"));
+  }
+
+  /** B348. */
+  @Test
+  void aFreeKeyThatIsReadWithItDoesNotStayBlocked() throws Exception {
+    List<String> both = List.of("held", "free");
+    assertThatThrownBy(() -> client.get(both)).hasMessage("REFUSED");
+    assertThatThrownBy(() -> client.get(both)).hasMessage("REFUSED");
+    keepsReadsWaiting = true;
+    var probe = threads.submit(() -> client.get(both));
+    probeArrived.await();
+
+    assertThat(client.get("free")).contains("1");
+
+    released.countDown();
+    probe.get();
   }
 
   @Test
@@ -100,7 +118,7 @@ class BlockedKeyTest {
   }
 
   private String replyTo(List<String> words) throws InterruptedException {
-    if (words.contains("probe")) {
+    if (keepsReadsWaiting && words.contains("held")) {
       probeArrived.countDown();
       released.await();
     } else if (words.contains("held") && released.getCount() > 0) {
