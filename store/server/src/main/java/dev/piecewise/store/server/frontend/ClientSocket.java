@@ -391,7 +391,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void goOnClosing(CompletableFuture<OrderlyClose.Outcome> outcome) {
     closing.advanceTo(loopMillis());
-    if (!refusesWork && (closing.refusesWork() || !shared.mayServe().getAsBoolean())) {
+    if (!refusesWork
+        && (closing.refusesWork(unparsedInput.refusalMillis())
+            || !shared.mayServe().getAsBoolean())) {
       refusesWork = true;
       connection.accept(new SocketProtocol.Paused(Long.MAX_VALUE));
     }
@@ -446,7 +448,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       }
     }
     requestBacklog
-        .takeCalls(arrived -> timer.dueMillis(arrived, unparsedInput.heldBytes()))
+        .takeCalls(arrived -> timer.dueMillis(arrived, unparsedInput.refusalMillis()))
         .ifPresent(connection);
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;

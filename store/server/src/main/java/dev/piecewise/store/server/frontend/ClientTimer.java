@@ -17,9 +17,6 @@ import java.util.Locale;
 final class ClientTimer {
   private static final long PIPELINE_MILLIS = ConnectionSettings.STANDARD.backlogMillis();
 
-  /** A low estimate of how fast input is refused. */
-  private static final long REFUSED_BYTES_PER_MILLI = 8 << 10;
-
   /** A blocked write goes on once so much is read, with Linux's largest default buffers. */
   private static final long UNBLOCKING_BYTES = 4 << 20;
 
@@ -95,10 +92,10 @@ final class ClientTimer {
     return isStuck;
   }
 
-  /** When calls that arrived at this time are withdrawn, with so much input behind them. */
-  long dueMillis(long arrivedMillis, long unparsedBytes) {
+  /** When calls that arrived at this time are withdrawn, if the rest takes so long to refuse. */
+  long dueMillis(long arrivedMillis, long refusalMillis) {
     return kind == Kind.WHOLE_PIPELINE
-        ? arrivedMillis + PIPELINE_MILLIS - unparsedBytes / REFUSED_BYTES_PER_MILLI
+        ? arrivedMillis + PIPELINE_MILLIS - refusalMillis
         : Store.Request.NO_DEADLINE;
   }
 }

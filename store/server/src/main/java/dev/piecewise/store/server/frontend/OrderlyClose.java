@@ -62,8 +62,8 @@ public final class OrderlyClose {
   }
 
   /** Whether what has not begun is refused, so that a long pipeline gets to its end. */
-  boolean refusesWork() {
-    return hasLasted(SERVES_MILLIS);
+  boolean refusesWork(long refusalMillis) {
+    return hasLasted(SERVES_MILLIS - refusalMillis);
   }
 
   boolean isOverdue() {

@@ -56,6 +56,39 @@ class ClientTimerTest {
     assertThat(client.replies).as("more than the kernel's buffers hold").hasSizeGreaterThan(4_000);
   }
 
+  /** B345. */
+  @Test
+  void aFewLargeValuesAreNotTakenForManyCommands() {
+    open("PING");
+    String large = "*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$100000\r\n" + "v".repeat(100_000) + "\r\n";
+    for (int sent = 0; sent < 300; sent++) {
+      client.sendBytes(large);
+    }
+    client.pass(1_000);
+    while (!client.open.isEmpty()) {
+      client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+    }
+
+    assertThat(client.replies).hasSize(300).containsOnly(":1");
+  }
+
+  /** B355. Redisson may need 1.5 s to read so many. */
+  @Test
+  void refusalsComeInTimeForTheClientToReadThem() {
+    open("PING");
+    for (int read = 0; read < 50; read++) {
+      client.sendBytes("*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n".repeat(1_000));
+    }
+    while (client.nowMillis < 1_500) {
+      for (int commit = 0; commit < 100 && !client.open.isEmpty(); commit++) {
+        client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+      }
+      client.pass(10);
+    }
+
+    assertThat(client.replies.size()).as("at most 0.75 s of reading is left").isGreaterThan(25_000);
+  }
+
   private void open(String opening) {
     client.send(opening);
     client.replies.clear();

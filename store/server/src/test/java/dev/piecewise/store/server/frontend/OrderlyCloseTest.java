@@ -76,6 +76,20 @@ class OrderlyCloseTest {
     assertThat(client.nowMillis).isLessThan(3_000);
   }
 
+  /** B347. */
+  @Test
+  void aVeryLongOneIsRefusedAtOnceSoThatItsRepliesCanBeRead() {
+    for (int read = 0; read < 200; read++) {
+      client.sendBytes("*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n".repeat(1_000));
+    }
+    drain();
+    commit();
+    client.pass(100);
+
+    assertThat(client.replies.size()).isEqualTo(200_000);
+    assertThat(client.replies.getLast()).startsWith("-REFUSED");
+  }
+
   @Test
   void aStopWaitsForRepliesThatAreStillInTheKernel(@TempDir Path folder) throws Exception {
     try (var door = new Doorstep(folder, 2, 64 << 20)) {
