@@ -3,12 +3,14 @@ package dev.piecewise.store.admin;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piecewise.store.server.acl.AclReport;
+import dev.piecewise.store.server.acl.UserAdmin;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -26,6 +28,9 @@ import picocli.CommandLine.Spec;
     },
     modelTransformer = AclCommand.RulesMayBeginWithADash.class)
 public final class AclCommand implements Callable<Integer> {
+  /** How the default user's line of {@code acl list} begins, once it is parsed. */
+  private static final List<String> RESET_DEFAULT = List.of("SETUSER", "default", "reset");
+
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions target;
 
@@ -53,6 +58,7 @@ public final class AclCommand implements Callable<Integer> {
           Exit.BAD_INPUT,
           "other users can see a command line, so give passwords on standard input.");
     }
+    words.forEach(word -> KeyArgument.requireText("a name or rule", word));
     ClusterSnapshot cluster = ClusterSnapshot.of(target.config());
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
@@ -78,12 +84,32 @@ public final class AclCommand implements Callable<Integer> {
       String line = next;
       try {
         List<String> command = Exit.onBadInput(() -> AclLines.parse(line));
-        if (!command.isEmpty()) {
+        if (command.stream().limit(RESET_DEFAULT.size()).toList().equals(RESET_DEFAULT)) {
+          setListedDefault(client, command);
+        } else if (!command.isEmpty()) {
           run(client, command);
         }
       } catch (Exit exit) {
         throw new Exit(exit.code(), "in line " + lines.getLineNumber() + ": " + exit.getMessage());
       }
+    }
+  }
+
+  /** The list may be of a cluster whose clients needed no login, as before a restore. */
+  private void setListedDefault(AclClient client, List<String> command)
+      throws InterruptedException {
+    try {
+      run(client, command);
+    } catch (Exit refusal) {
+      if (!refusal.getMessage().startsWith(UserAdmin.OPEN_DEFAULT)) {
+        throw refusal;
+      }
+      run(client, Stream.concat(command.stream(), Stream.of("off")).toList());
+      spec.commandLine()
+          .getErr()
+          .println(
+              "The default user is set, but off, since it has no password and clients must log in."
+                  + " To open it, start the nodes with --insecure and run: acl setuser default on");
     }
   }
 

@@ -11,15 +11,22 @@ final class KeyArgument {
 
   private KeyArgument() {}
 
-  /** The JVM has decoded the argument by the locale, and replaced what made no sense in it. */
   static Bytes asGiven(String key) {
-    Charset locale = Charset.forName(System.getProperty("sun.jnu.encoding"), UTF_8);
-    if (key.contains(REPLACEMENT) || !locale.newEncoder().canEncode(key)) {
+    requireText("the key", key);
+    return Bytes.wrap(key.getBytes(locale()));
+  }
+
+  private static Charset locale() {
+    return Charset.forName(System.getProperty("sun.jnu.encoding"), UTF_8);
+  }
+
+  /** The JVM has decoded the argument by the locale, and replaced what made no sense in it. */
+  static void requireText(String what, String argument) {
+    if (argument.contains(REPLACEMENT) || !locale().newEncoder().canEncode(argument)) {
       throw new Exit(
           Exit.BAD_INPUT,
-          "the key is not text in this locale's encoding, %s (for UTF-8, set LC_ALL=C.UTF-8)."
-              .formatted(locale));
+          "%s is not text in this locale's encoding, %s (for UTF-8, set LC_ALL=C.UTF-8)."
+              .formatted(what, locale()));
     }
-    return Bytes.wrap(key.getBytes(locale));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.acl.AclReport;
@@ -31,6 +32,36 @@ class AclVerbTest {
       logins.acl("DELUSER loans #merged into cards").isRefused("comment");
       logins.acl("SETUSER cards >next # off").succeeds();
       assertThat(logins.admits(0, "cards", "next")).isTrue();
+    }
+  }
+
+  /** This is what the JVM makes of a letter beyond ASCII under {@code LC_ALL=C}. */
+  @Test
+  void aNameThatTheLocaleHasGarbledIsRefused() {
+    try (var cluster = TestCluster.start(dir, 1, 1, "--secure")) {
+      cluster.run("acl", "SETUSER", "cr\uFFFD\uFFFDdit", "off").isRefused("LC_ALL");
+      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("default");
+    }
+  }
+
+  @Test
+  void aListWithAnOpenDefaultUserIsSetWhereClientsMustLogIn() throws Exception {
+    String saved;
+    try (var open = TestCluster.start(dir.resolve("open"), 1, 1)) {
+      new Logins(open)
+          .acl("SETUSER loans on >pw", "SETUSER default resetkeys %R~rates:*")
+          .succeeds();
+      saved = open.run("acl", "list").succeeds().out();
+    }
+    try (var cluster = TestCluster.start(dir.resolve("secure"), 1, 1, "--secure");
+        Client stranger = cluster.connect(0)) {
+      var logins = new Logins(cluster);
+      Verb acl = logins.acl(saved).succeeds();
+      assertThat(acl.err()).contains("default user is set, but off");
+      assertThat(logins.admits(0, "loans", "pw")).isTrue();
+      assertThat(Logins.say(stranger, "GET rates:1")).contains("NOAUTH");
+      assertThat(cluster.run("acl", "list").out())
+          .isEqualTo(saved.replace("default on", "default off"));
     }
   }
 

@@ -44,6 +44,64 @@ class RevocationTest {
   }
 
   @Test
+  void aGrantThatWaitedInAPipelineDoesNotUndoALaterDeletion() throws Exception {
+    assumeTrue(Firewall.isAvailable());
+    try (var cluster = TestCluster.start(dir, 3, 1, "--secure");
+        Client operator = cluster.connectAsOperator(2)) {
+      var logins = new Logins(cluster);
+      List<List<String>> pipeline =
+          Stream.concat(
+                  IntStream.range(0, 30).mapToObj(it -> "SETUSER team" + it), Stream.of(GRANT))
+              .map(it -> List.of(("ACL " + it).split(" ", -1)))
+              .toList();
+      Firewall firewall = cluster.firewall();
+      try {
+        firewall.cutOff(2);
+        for (List<String> command : pipeline) {
+          operator.send(command);
+        }
+        // Longer than a client must wait before it turns to another node.
+        Thread.sleep(5_000);
+        assertThat(logins.asOperator(0, "ACL " + GRANT)).contains("OK");
+        assertThat(logins.asOperator(0, "ACL DELUSER loans")).startsWith("Numeral");
+      } finally {
+        firewall.heal();
+      }
+      for (int earlier = 1; earlier < pipeline.size(); earlier++) {
+        operator.receive();
+      }
+      assertThat(operator.receive().toString()).contains("REFUSED");
+      assertThat(cluster.run("acl", "users").succeeds().out()).doesNotContain("loans");
+    }
+  }
+
+  @Test
+  void recoverTakesNoUsersFromTheWitnessOfACopy() throws Exception {
+    Path original = dir.resolve("c");
+    Path spare = dir.resolve("spare");
+    try (var cluster = TestCluster.start(original, 1, 1, "--secure")) {
+      var logins = new Logins(cluster);
+      logins.acl(GRANT).succeeds();
+      cluster.terminate(0);
+      Files.move(original, dir.resolve("kept"));
+      DurabilityTest.copy(dir.resolve("kept"), original);
+      cluster.start(0);
+      cluster.run("recover", "--accept-data-loss", "--witness", spare).succeeds();
+      logins.acl("SETUSER drill on", "SETUSER drill >pw", "SETUSER drill ~* +@all").succeeds();
+      cluster.terminate(0);
+
+      Files.move(original, dir.resolve("drill"));
+      Files.move(dir.resolve("kept"), original);
+      cluster.start(0);
+      cluster.awaitHealthy();
+      logins.acl("DELUSER loans", "SETUSER cards on >pw").succeeds();
+      cluster.run("recover", "--accept-data-loss", "--witness", spare).succeeds();
+      assertThat(logins.admits(0, "loans", "pw")).isFalse();
+      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default");
+    }
+  }
+
+  @Test
   void aNodeThatIsCutOffNeitherListsNorJudgesUsers() throws Exception {
     assumeTrue(Firewall.isAvailable());
     try (var cluster = TestCluster.start(dir, 3, 1, "--secure")) {

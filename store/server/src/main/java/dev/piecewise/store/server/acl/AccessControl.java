@@ -8,14 +8,13 @@ import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A node's users, by which it judges its clients. Any thread may call this. */
 public final class AccessControl {
   /** See {@link #answer}. */
-  public record OperatorCall(AclRequest request, BooleanSupplier isOverdue) {}
+  public record OperatorCall(AclRequest request, ConnectionFences.Choice fence) {}
 
   private final Predicate<Bytes> isOperatorToken;
   private final CursorCipher cursors;
@@ -98,13 +97,8 @@ public final class AccessControl {
     return isOperatorToken.test(password);
   }
 
-  /**
-   * Takes only what {@link ClientAccess} has let through.
-   *
-   * @param isOverdue whether the request arrived so long ago that its client may have given up. Any
-   *     thread may ask
-   */
-  public CompletableFuture<RespReply> answer(AclRequest request, BooleanSupplier isOverdue) {
-    return service.apply(new OperatorCall(request, isOverdue));
+  /** Takes only what {@link ClientAccess} has let through. */
+  public CompletableFuture<RespReply> answer(AclRequest request, ConnectionFences.Choice fence) {
+    return service.apply(new OperatorCall(request, fence));
   }
 }

@@ -15,8 +15,8 @@ import dev.piecewise.store.server.resp.RespReply;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -47,7 +47,7 @@ public final class AclService {
         () ->
             switch (call.request()) {
               case AclRequest.Show what -> show(what, endNanos);
-              case AclRequest.Change(var change) -> change(change, call.isOverdue(), endNanos);
+              case AclRequest.Change(var change) -> change(change, call.fence(), endNanos);
             });
   }
 
@@ -63,20 +63,27 @@ public final class AclService {
   }
 
   private RespReply change(
-      TopologyChange.OfUsers change, BooleanSupplier isOverdue, long endNanos) {
+      TopologyChange.OfUsers change, ConnectionFences.Choice choice, long endNanos) {
     AclReport report;
+    boolean isFenceLatest = true;
     do {
       report = insist(() -> admin.check(change), endNanos);
-      // In this order, so that the fence is from before all that a client does once it has given
-      // up.
-      if (report.state() == State.PENDING || isOverdue.getAsBoolean()) {
+      if (report.state() == State.PENDING) {
         return ErrorReplies.REFUSED;
       } else if (report.state() == State.DONE) {
+        long latest = Long.parseLong(report.lines().getFirst());
+        Optional<Long> fence = choice.given(latest);
+        if (fence.isEmpty()) {
+          return ErrorReplies.REFUSED;
+        }
+        isFenceLatest = fence.get() == latest;
         long id = ids.nextLong();
-        var fenced = new TopologyChange.Fenced(Long.parseLong(report.lines().getFirst()), change);
+        var fenced = new TopologyChange.Fenced(fence.get(), change);
         report = insist(() -> admin.apply(id, fenced), endNanos);
       }
-    } while (report.state() == State.OVERTAKEN && System.nanoTime() - endNanos < 0);
+    } while (report.state() == State.OVERTAKEN
+        && isFenceLatest
+        && System.nanoTime() - endNanos < 0);
     return switch (report.state()) {
       case DONE ->
           change instanceof TopologyChange.SetUser

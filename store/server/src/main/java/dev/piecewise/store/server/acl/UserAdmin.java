@@ -20,6 +20,9 @@ import java.util.function.Function;
  * @param secure whether a client of this node must log in, whatever the default user is
  */
 public record UserAdmin(UserDirectory directory, boolean secure) {
+  public static final String OPEN_DEFAULT =
+      "the default user must be off or have a password, unless nodes run with --insecure";
+
   AclReport show(AclRequest.Show what) {
     return afterReading(
         read ->
@@ -76,9 +79,7 @@ public record UserAdmin(UserDirectory directory, boolean secure) {
     }
     User after = before.with(rules);
     boolean opens = name.equals(User.DEFAULT.name()) && after.enabled() && after.anyPassword();
-    return Optional.of(
-            "the default user must be off or have a password, unless nodes run with --insecure")
-        .filter(_ -> secure && opens);
+    return Optional.of(OPEN_DEFAULT).filter(_ -> secure && opens);
   }
 
   private static AclReport reportOf(ChangeOutcome outcome, State ifMade) {

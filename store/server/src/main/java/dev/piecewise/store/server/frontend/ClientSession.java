@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.store.server.acl.ClientAccess;
+import dev.piecewise.store.server.acl.ConnectionFences;
 import dev.piecewise.store.server.command.AclRequest;
 import dev.piecewise.store.server.command.NodeRequest;
 import dev.piecewise.store.server.command.ParsedRequest;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -31,8 +33,6 @@ final class ClientSession implements ReplyWriter.Dialogue {
   private static final String UNKEPT_FIELDS =
       "sub=0 psub=0 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0";
 
-  private static final long ANSWER_MILLIS = 2_000;
-
   private final long id;
   private final Channel channel;
   private final String address;
@@ -41,6 +41,7 @@ final class ClientSession implements ReplyWriter.Dialogue {
   private final RequestTracker requests;
   private final ClientAccess access;
   private final Map<Label, String> labels = new ConcurrentHashMap<>();
+  private final ConnectionFences fences = new ConnectionFences();
   private volatile int protocol = 2;
 
   ClientSession(long id, Channel channel, ClientRegistry clientRegistry) {
@@ -75,9 +76,12 @@ final class ClientSession implements ReplyWriter.Dialogue {
   /** Completes with the reply, once all that it needs has been found out. */
   CompletableFuture<RespReply> prepare(ParsedRequest.Report report, long arrivedMillis) {
     if (report.request() instanceof AclRequest request) {
-      return clientRegistry
-          .accessControl()
-          .answer(request, InputAge.overdueAfter(ANSWER_MILLIS, arrivedMillis, channel));
+      LongSupplier clock = InputAge.clockOf(channel);
+      ConnectionFences.Choice fence =
+          InputAge.satOutAPause(arrivedMillis, channel)
+              ? _ -> Optional.empty()
+              : latest -> fences.choose(arrivedMillis, clock.getAsLong(), latest);
+      return clientRegistry.accessControl().answer(request, fence);
     }
     boolean counts =
         report.request() instanceof SessionRequest.Info(List<String> sections)

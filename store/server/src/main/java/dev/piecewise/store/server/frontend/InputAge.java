@@ -8,7 +8,7 @@ import io.netty.channel.ChannelOption;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Tells when a channel's input arrived. That is when it is read, unless it may have waited in the
@@ -62,18 +62,15 @@ final class InputAge extends ChannelDuplexHandler {
     return age == null ? 0 : age.arrivedMillis;
   }
 
-  /**
-   * Tells any thread whether a request arrived before a pause, or so much time has passed since
-   * this call.
-   */
-  static BooleanSupplier overdueAfter(long millis, long arrivedMillis, Channel channel) {
+  static boolean satOutAPause(long arrivedMillis, Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
-    if (age == null) {
-      return () -> false;
-    }
-    long deadlineMillis = age.pauses.nowMillis() + millis;
-    boolean satOutAPause = arrivedMillis < age.pauses.pausedUntilMillis();
-    return () -> satOutAPause || age.pauses.nowMillis() > deadlineMillis;
+    return age != null && arrivedMillis < age.pauses.pausedUntilMillis();
+  }
+
+  /** The clock by which a channel's input arrives. Any thread may read it. */
+  static LongSupplier clockOf(Channel channel) {
+    InputAge age = channel.pipeline().get(InputAge.class);
+    return age == null ? () -> 0 : age.pauses::nowMillis;
   }
 
   /**

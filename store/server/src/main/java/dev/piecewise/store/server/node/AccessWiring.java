@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.placement.ChangeOutcome;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.UserList;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 
 /**
  * Connects a node's {@link AccessControl} with its topology, its {@link UserReplica} and the
@@ -127,17 +129,25 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
   }
 
   /**
-   * The witness may have the last copy of the latest users. Blocks. A record that is missing or
-   * damaged stops no recovery.
+   * The users of a witness's record, if that is of one of these generations. A record that is
+   * missing, damaged or out of reach has none, and so stops no recovery.
    */
-  void takeUsersFrom(WitnessAccess witness, String location) {
-    witness
+  static CompletableFuture<Optional<UserList>> usersAt(
+      WitnessAccess witness, String location, LongPredicate generations) {
+    if (location.equals(Witness.NONE)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return witness
         .submit(location, WitnessFolder::latest)
-        .thenApply(AccessWiring::usersIn)
+        .thenApply(file -> usersIn(file).filter(_ -> generations.test(file.name().generation())))
         .completeOnTimeout(Optional.empty(), WITNESS_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> Optional.empty())
-        .join()
-        .ifPresent(users -> node.send(replica, new UserProtocol.Logged(users)));
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  /** Blocks until the replica has these users, or later ones. */
+  void take(UserList users) {
+    node.send(replica, new UserProtocol.Logged(users));
+    var _ = node.inspect(replica, UserReplica.class, UserReplica::latest).join();
   }
 
   private static Optional<UserList> usersIn(WitnessFile file) {

@@ -16,6 +16,7 @@ import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.acl.ClientAccess;
 import dev.piecewise.store.server.generation.GenerationAdmin;
+import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.monitor.Monitor;
 import dev.piecewise.store.server.node.NodeReport.Replica.State;
 import dev.piecewise.store.server.version.NodeVersion;
@@ -147,13 +148,36 @@ final class AdminCommands implements AutoCloseable {
     }
   }
 
-  /** A recovery looks at the witness before it voids the record there. */
+  /**
+   * A recovery that goes ahead voids the witness's record, which may have the last copy of the
+   * latest users. A folder other than this node's witness may have served a copy of the cluster,
+   * whose users are its own.
+   */
   private Record takeGenerationStep(List<String> words) {
-    Record answer = generations.answer(words);
-    if (words.getFirst().equalsIgnoreCase("WITNESS")) {
-      access.takeUsersFrom(generations.access(), words.get(1));
+    String step = words.size() == 4 ? words.getFirst().toUpperCase(Locale.ROOT) : "";
+    if (step.equals("PREPARE")) {
+      // Beside the step, so that a witness which hangs is waited for only once.
+      var users =
+          AccessWiring.usersAt(generations.access(), generations.poller().location(), _ -> true);
+      Record answer = generations.answer(words);
+      if (isPending(words.getLast())) {
+        users.join().ifPresent(access::take);
+      }
+      return answer;
+    } else if (step.equals("RECORD") && isPending(words.getLast())) {
+      GenerationState own = generations.generation().state();
+      AccessWiring.usersAt(
+              generations.access(),
+              words.get(1),
+              it -> it == own.current().id() || (own.isSuperseded() && it == own.successor()))
+          .join()
+          .ifPresent(access::take);
     }
-    return answer;
+    return generations.answer(words);
+  }
+
+  private boolean isPending(String generation) {
+    return generations.generation().state().pending().contains(Long.parseLong(generation));
   }
 
   NodeAgent.Status host() {
