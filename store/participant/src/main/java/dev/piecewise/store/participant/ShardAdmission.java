@@ -5,6 +5,8 @@ import dev.piecewise.machine.Require;
 
 /** Counts the work that a leader has taken on, so that it can turn more away before it begins. */
 final class ShardAdmission {
+  private static final long LARGE_EFFECT_BYTES = 16 << 10;
+
   private final RowCache rowCache;
   private final WritePipeline writePipeline;
   private final ParticipantSettings.Limits limits;
@@ -35,7 +37,7 @@ final class ShardAdmission {
    */
   boolean tryToCharge(PendingRequest pendingRequest, long effectBytes, Context context) {
     if (effectBytes > 0
-        && (requestBytes + writePipeline.heldBytes() >= limits.requestBytes()
+        && (!hasRoomForEffect(effectBytes)
             || !context.tryToReserve(Participant.MEMORY, effectBytes))) {
       return false;
     }
@@ -46,6 +48,14 @@ final class ShardAdmission {
       context.nowHolds(Participant.MEMORY, heldBytes());
     }
     return true;
+  }
+
+  /** A yes may stay in doubt for long, so large effects leave a quarter to small requests. */
+  private boolean hasRoomForEffect(long effectBytes) {
+    long taken = requestBytes + writePipeline.heldBytes();
+    return effectBytes < LARGE_EFFECT_BYTES
+        ? taken < limits.requestBytes()
+        : taken + effectBytes <= limits.requestBytes() / 4 * 3;
   }
 
   long heldBytes() {

@@ -102,6 +102,23 @@ class ExpansionTest {
     assertThat(vote).isEqualTo(Vote.Refused.BUSY);
   }
 
+  @Test
+  void patchesInDoubtLeaveRoomForSmallRequests() {
+    Op stalled = new Op.Add(Bytes.of("a"), 1);
+    store.tables.get(store.shardOf(stalled.key())).stalled = true;
+    for (int attempt = 0; attempt < 8; attempt++) {
+      var ops = new ArrayList<>(List.of(stalled));
+      for (int value = 0; value < 15; value++) {
+        Bytes key = Bytes.of("{b}" + attempt + "-" + value);
+        ops.add(new Op.SetRange(key, MEBIBYTE - 1, Bytes.of("x")));
+      }
+      store.transact(store.cut(Optional.empty(), ops), _ -> {});
+      store.simulation.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(store.run(new Op.Add(Bytes.of("{b}free"), 1))).isInstanceOf(Vote.Yes.class);
+  }
+
   private void assertAllIsWrittenInSteps() {
     store.simulation.runFor(Duration.ofSeconds(1));
     assertThat(storedValues()).isEqualTo(4 * SHARDS);
