@@ -1,6 +1,6 @@
 # Whom a restart waits for (B285, B286, B197)
 
-**State: designed and tried, but not in this tree.**
+**State: designed and tried, but not in the product.** [The change](electors.diff) applies to 17b25e65. It has had no independent test, and some of the checks have not been run on it.
 
 **The problem.** An election from disks awaits the topology's hosts, though the log may know that one has been dropped or demoted.
 
