@@ -212,6 +212,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Bugs in the connection](bugs-connection.md) | The checker found none, and a cluster found two faults of speed | |
 | [Bugs in placement](bugs-placement.md) | Deep bugs were found only once their rule was stated a step earlier | |
 | [Bugs in the runtime](bugs-runtime.md) | An option of RocksDB lost rows. The checker cannot see this layer | |
+| [What the fixes cost](cost-of-the-fixes.md) | Little speed, some availability, and a new cluster version | |
+| [A test that was called starved](bug-starved-by-its-own-nodes.md) | The runner lost the CPU time of the nodes that a test had killed | |
 
 ## Bugs that aimed attacks found
 
@@ -241,7 +243,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B20 | [A table from another cluster was served](bug-20-foreign-stores.md) | Fixed |
 | B21 | [The last copy of a shard erased itself](bug-21-last-copy-is-erased.md) | Fixed |
 | B22 | [A survivor in the middle of a copy died at each `recover`](bug-22-survivor-in-mid-copy.md) | Fixed |
-| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Fixed |
+| B23 | [Copies of running nodes' folders start with half a transaction](bug-23-copies-of-running-nodes.md) | Fixed, but for B243 |
 | B24 | [Replaced processes that came back decided differently](bug-24-replaced-processes.md) | Fixed as far as is possible |
 | B25 | [Two wrong answers of `EXEC`](bug-25-watches.md) | Fixed |
 | B26 | [Former nodes on old disks that are cut off serve old data](bug-26-former-nodes-that-are-cut-off.md) | Fixed |
@@ -359,9 +361,119 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B202, B203 | [A slow disk or frequent elections stopped all repairs](slow-nodes-and-hot-shards.md#repairs) | Fixed |
 | B204 | [One dead node stopped shards that had no replica on it](local-restarts.md) | Fixed |
 | B205 | [A node that was short of CPU time kept its leads](slow-nodes-and-hot-shards.md) | Fixed |
-| B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed, unless the machine knows nothing of the share |
-| B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed |
-| B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed |
+| B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed, but for founders on loopback |
+| B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed, with a remainder |
+| B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed, but for B243 |
 | B230 | [A coordinator begins an attempt on a shard that has long been out](bug-230-first-attempt-on-a-shard-that-is-out.md) | Fixed |
-| B231 | [An empty disk that had heard an older topology stops the directory](local-restarts.md#an-empty-disk-that-had-heard-an-older-topology) | Open |
+| B231 | [A topology that only the witness had stopped the directory](bug-231-an-untold-topology.md) | Fixed |
 | B232 | [A term is used twice after all disks go back](bug-232-term-used-twice.md) | Fixed |
+| B233 | [Given-up nodes woke, and confirmed writes that were gone](bug-233-woken-nodes-confirm.md) | Fixed |
+| B234 | [`SIGTERM` during `up` marked a node as removed](bug-234-sigterm-during-up.md) | Fixed |
+| B235 | [A sole founder was founded again beside its peers](bug-235-founded-again-beside-peers.md) | Fixed |
+| B236 | [Disks went back behind a stale record](bug-236-stale-record.md) | Fixed, but for B243 |
+| B237 | [A majority that clones had replaced served on](bug-237-replaced-majority.md) | Fixed, with a remainder |
+| B238 | [A given-up majority served on](bug-238-given-up-majority.md) | Fixed, but for the second limit |
+| B239 | [After `recover`, a backup's cursor was accepted across a gap](bug-239-a-cursor-across-a-gap.md) | Fixed |
+| B240 | [Damage to a sole replica's last block was taken for a torn write](bug-240-a-sole-replicas-last-block.md) | Fixed |
+| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed, unless it names a new witness |
+| B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Open, but a list can be printed again |
+| B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Open; no fix unless commits wait for the share |
+| B244 | [The Java client paid into another cluster](bug-244-java-client-pays-into-another-cluster.md) | Fixed |
+| B245 | [The Java client said `Expired` of a committed payment](bug-245-expired-though-paid.md) | Fixed |
+| B246 | [The Java client stayed `NOAUTH`](bug-246-java-client-stays-noauth.md) | Fixed |
+| B247 | [A long pipeline of redis-py ran three times](bug-247-blocked-write.md) | Fixed |
+| B248 | [The oldest read waited behind later calls](bug-248-oldest-read-waits.md) | Fixed |
+| B249 | [Pipelines outlasted their clients' timers](bug-249-pipeline-outlasts-its-timer.md) | Open under overload |
+| B250 | [A committed `TXN` ended in `TRYAGAIN`](bug-250-tryagain-for-a-committed-txn.md) | Fixed where the node can look |
+| B251 | [An orderly stop tore a `MULTI`](bug-251-stop-tears-a-multi.md) | Fixed |
+| B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
+| B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
+| B254 | [An edit outlived its request](bug-254-edit-outlives-its-request.md) | Fixed |
+| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed |
+| B256 | [A range started again](bug-256-range-starts-over.md) | Fixed |
+| B257 | [`keys` gave arbitrary keys](bug-257-keys-not-the-first.md) | Fixed |
+| B258 | [`DECLINED` named an operation that was not false](bug-258-large-receipts.md) | Fixed |
+| B259 | [`AUTH` ran out of turn](bug-259-login-out-of-turn.md) | Fixed |
+| B260 | [`EXEC` was null after `recover`, though nobody had touched its key](bug-260-untouched-watch.md) | Fixed |
+| B261 | [A resend on a new connection](bug-261-resend-on-a-new-connection.md) | Open: no server can cure it |
+| B262 | [A deleted user went on](bug-262-deleted-user-goes-on.md) | Fixed |
+| B263 | [A paused node revived a deleted user](bug-263-late-grant.md) | Fixed |
+| B264 | [`recover` revived a deleted user](bug-264-recover-revives-a-user.md) | Fixed |
+| B265 | [A restarted node let in clients with no login](bug-265-restarted-node-is-open.md) | Fixed |
+| B266 | [The restore of a closed cluster was open to all](bug-266-restore-is-open.md) | Fixed |
+| B267 | [`TXN.STATUS` showed another team's balance](bug-267-foreign-receipt.md) | Fixed |
+| B268 | [`TXN` bypassed `-del` and `-set`](bug-268-txn-bypasses-commands.md) | Fixed |
+| B269 | [No user could be revoked without the witness](bug-269-revoking-without-the-witness.md) | Fixed |
+| B270 | [No user could be revoked while node 0 was full](bug-270-revoking-at-the-client-limit.md) | Fixed |
+| B271 | [Behind a partial cut, a revocation took many seconds](bug-271-slow-revocation.md) | Fixed |
+| B272 | [`acl list` gave old users](bug-272-stale-acl-list.md) | Fixed |
+| B273 | [`acl` reported a change that took effect as bad input](bug-273-acl-resends.md) | Fixed |
+| B274 | [`off` ended no login if the same command had `on`](bug-274-off-and-on.md) | Fixed |
+| B275 | [A witness folder that existed showed every hash](bug-275-readable-witness.md) | Fixed |
+| B276 | [A plain `up` went back to a replaced secret](bug-276-old-secret-returns.md) | Fixed |
+| B277 | [The users' only backup could be empty, or impossible to set again](bug-277-lost-output.md) | Fixed |
+| B278 | [`DELUSER` took a comment for names](bug-278-comment-as-names.md) | Fixed |
+| B279 | [A writer learned about values, and `INFO` counted foreign keys](bug-279-writer-learns.md) | Fixed as far as credits allow |
+| B280 | [A few pipelines of `SETRANGE` killed every node](bug-280-setrange-pipelines.md) | Fixed |
+| B281 | [`SETRANGE`s within the limits killed small nodes, again at each restart](bug-281-effects-are-not-charged.md) | Fixed |
+| B282 | [Small `MULTI`s with `RENAME`s killed or stalled a node](bug-282-renames-build-values.md) | Fixed |
+| B283 | [One reader of the feed ran small nodes out of memory in turn](bug-283-pages-read-on-a-guess.md) | Fixed |
+| B284, B338 | [Wide transactions keep their keys for long](bug-284-wide-writes-stay-locked.md) | Open |
+| B285, B286 | [One restart during a repair or split stops a shard](electors.md) | Open, with a design |
+| B287 | [A hung disk kept its vote](bug-287-a-hung-disk-keeps-its-vote.md) | Fixed |
+| B288 | [One unavailable shard stopped the range scans of all healthy ones](bug-288-ranges-wait-for-everything.md) | Fixed |
+| B291 | [Polling an emptied range stalled payments on other shards](bug-291-polling-an-emptied-range.md) | Fixed |
+| B292 | [A repeated `MULTI` of `MSETNX`s was refused at every try](bug-292-repeated-msetnx.md) | Fixed |
+| B293 | [The feed was stuck for good at a huge batch](bug-293-a-huge-batch.md) | Fixed |
+| B294 | [`feed --follow` waited for ever after new addresses or a new authority](bug-294-a-follower-misses-changes.md) | Fixed |
+| B295 | [A cursor expired early, in three ways](bug-295-cursors-expire-early.md) | Fixed |
+| B296 | [The way back to a cold copy](bug-296-the-way-back.md) | One of three parts fixed |
+| B297 | [A restore from the kept description](bug-297-restore-with-the-kept-description.md) | Fixed |
+| B298 | [`keys` lost the cluster](bug-298-keys-loses-the-cluster.md) | Fixed |
+| B299 | [A certificate expired silently, and a waiting node ignored renewed files](bug-299-silent-certificate.md) | Fixed |
+| B301 | [A lambda that was held twice was copied as two](bug-301-lambda-held-twice.md) | Fixed |
+| B302 | [`Linearizable` passed stale reads of a register that began as `null`](bug-302-swallowed-by-a-future.md) | Fixed |
+| B303 | [A timed check that failed passed on unchanged code](bug-303-weaker-run-remembered.md) | Fixed |
+| B304 | [Under JUnit a plan passed though one of its checks never ran](bug-304-plan-with-an-unrun-check.md) | Fixed |
+| B305 | [Invariants saw each hash set in one order](bug-305-one-order-for-invariants.md) | Fixed |
+| B306 | [Grouped monitors vanished from views](bug-306-grouped-monitors-unseen.md) | Fixed |
+| B307 | [A library's lost message stayed in flight](bug-307-lost-but-in-flight.md) | Fixed |
+| B308 | [States that differed in a record's identity were merged](bug-308-identity-of-records.md) | Fixed |
+| B309 | [A pass outlived an edit of an XML file, or one with an old time stamp](bug-309-edits-not-seen.md) | Fixed |
+| B310 | [`replay` passed while the bug was there](bug-310-replay-passes-a-bug.md) | Fixed |
+| B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed |
+| B312 | [`SearchingValidator` failed a correct recording](bug-312-mapping-ignored.md) | Fixed |
+| B313 | [An endless timer crashed `check`, and an iterator got a false report](bug-313-endless-timer-and-iterator.md) | Fixed |
+| B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Open |
+| B315 | [A link hid a missing volume](bug-315-link-into-a-missing-volume.md) | Fixed |
+| B316 | [Descriptions were silently misread](bug-316-misread-descriptions.md) | Fixed |
+| B317 | [The locale changed the cluster's identity](bug-317-locale-changes-the-identity.md) | Fixed |
+| B318 | [An empty volume for the log](bug-318-empty-volume-for-the-log.md) | Fixed |
+| B319 | [`INFO`'s count of keys was stale](bug-319-stale-count-of-keys.md) | Fixed |
+| B320 | [A warning of the JVM landed in JSON](bug-320-jvm-warning-in-json.md) | Fixed |
+| B321 | [An ended feed could keep its disk space](bug-321-an-ended-feeds-space.md) | Fixed |
+| B322 | [The guide's authority failed strict clients](bug-322-strict-clients.md) | Fixed |
+| B322 | [A TLS 1.3 close was ignored](bug-322-tls-close-notify.md) | Fixed |
+| B323 | [A host with an underscore](bug-323-underscore-in-a-host.md) | Fixed |
+| B324 | [`resume` and `upgrade` exited with 0 on a wrong secret](bug-324-wrong-secret-succeeds.md) | Fixed |
+| B325 | [After `recover`, a cursor one batch beyond the survivor was accepted](bug-325-a-cursor-one-batch-ahead.md) | Fixed |
+| B326 | [`CLIENT REPLY OFF` shifted replies](bug-326-client-reply.md) | Fixed |
+| B327 | [A running backup went on with another cluster](bug-327-verb-meets-another-cluster.md) | Fixed |
+| B328 | [A blocked key stalled the Java client](bug-328-blocked-key-stalls-the-java-client.md) | Fixed |
+| B329 | [Two ids with lone surrogates became one](bug-329-lone-surrogates.md) | Fixed |
+| B330 | [`orThrow` denied a payment](bug-330-or-throw-denies-a-payment.md) | Fixed |
+| B331 | [`NOPERM` denied a payment](bug-331-noperm-denies-a-payment.md) | Fixed |
+| B332 | [A stop amid a pipeline](bug-332-stop-amid-a-pipeline.md) | Fixed |
+| B333 | [With the feed on, a repair ran the leader out of memory](bug-333-a-repair-with-the-feed-on.md) | Fixed |
+| B334 | [An upgrade with one empty disk](bug-334-upgrade-with-an-empty-disk.md) | Fixed |
+| B335 | [Backups kept an unread feed on, with no bound of 16 MiB](bug-335-backups-keep-a-feed-on.md) | Fixed |
+| B336 | [An idle Java client lost the cluster](bug-336-idle-client-loses-the-cluster.md) | Fixed |
+| B337 | [After a `recover`, a plain failover expired every cursor](bug-337-a-failover-after-recover.md) | Fixed |
+| B339 | [Replaced originals woke, and took their shard back](bug-339-originals-take-the-shard-back.md) | Fixed |
+| B340 | [Replaced originals got a lease once their ids were removed](bug-340-removed-originals.md) | Fixed |
+| B341 | [A directory without the witness vouched for old disks](bug-341-directory-vouches-alone.md) | Fixed |
+| B342 | [One disk with a stale record stopped every election from disks](bug-342-unplugged-node.md) | Fixed |
+| B343 | [A second orderly stop needed `resume`](bug-343-second-orderly-stop.md) | Fixed |
+| B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Open |
+| B353 | [Five small `MULTI`s in doubt stopped a healthy shard](bug-353-patches-in-doubt-fill-a-shard.md) | Fixed |
+| B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Open |
