@@ -4,6 +4,7 @@ folder and flags in a new container, or on a system that was installed anew. Its
 Arguments: [control]      (the control keeps the file beside the data folder)
 """
 from leases import *
+from machines import Machines
 import glob
 c = Machines((0, 1, 2))
 need(c.wait(60) and insist(0, "SET", "k", "v") == "OK", "the first write")
