@@ -66,9 +66,12 @@ final class DiskMarks {
     return history.marksBeyond(onRecord);
   }
 
-  /** Those that a start of this disk has made elsewhere, after the disk was copied. */
+  /** Those made after the disk was copied: by one of its starts, or by one that followed them. */
   List<DiskMark> madeElsewhere(List<DiskMark> onRecord) {
-    return onRecord.stream().filter(it -> history.knowsStartOf(it) && !history.covers(it)).toList();
+    return onRecord.stream()
+        .filter(it -> history.knowsStartOf(it) || it.serial() > history.previousSerial())
+        .filter(it -> !history.covers(it))
+        .toList();
   }
 
   /** The mark to show. There is none until the outcome of the last comparison is durable. */

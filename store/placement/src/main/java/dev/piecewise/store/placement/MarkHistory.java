@@ -79,6 +79,11 @@ public record MarkHistory(
     return beyond;
   }
 
+  /** That of the start before the last. */
+  long previousSerial() {
+    return starts.size() < 2 ? 0 : starts.get(starts.size() - 2).serial();
+  }
+
   long lastSerial() {
     return starts.isEmpty() ? 0 : starts.getLast().serial();
   }

@@ -423,6 +423,20 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  /** B369. */
+  @Test
+  void aDirectoryThatLacksALaterStartDoesNotVouchAlone() {
+    var later = new DiskMark(recorded.node(), recorded.serial() + 1, -77, 5, recorded.disk());
+    node.rules = RestartRules.AFTER_A_STOP;
+    node.restartOn(node.snapshot());
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    node.receive(new Witness.Contents(WITNESS, Optional.empty(), List.of(later)));
+    node.finishSyncs();
+
+    assertLostAndThenListed();
+  }
+
   /** B236. */
   @Test
   void aDirectoryThatLacksTheLatestMarksDoesNotVouchAlone() {
