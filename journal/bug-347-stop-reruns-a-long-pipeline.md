@@ -8,6 +8,6 @@
 
 **Cost.** More of a long pipeline is refused at a stop.
 
-**What remains.** A pipeline whose refusals alone take over 4 s to make and read is still cut, as in a crash (B261). On a busy machine, the 300,000 still were.
+**What remains.** A pipeline whose refusals alone take over 4 s to make and read is still cut, as in a crash (B261). The 300,000 needed the quicker refusals of [B355](bug-355-redisson-reads-refusals-slowly.md) too, and are near the limit.
 
 **Test.** `OrderlyCloseTest.aVeryLongOneIsRefusedAtOnceSoThatItsRepliesCanBeRead`.

@@ -110,6 +110,10 @@ final class CallDeadlines {
     return behind(0);
   }
 
+  boolean isJobOverdue() {
+    return behind(0) < nowMillis;
+  }
+
   /** The deadline of a request for the call that has so many unanswered ones before it. */
   long behind(long earlierCalls) {
     if (arrivals.getFirst().millis < pausedUntilMillis) {

@@ -120,6 +120,13 @@ public final class Connection implements Machine<Object> {
                   ? "went on after a decline"
                   : "went on with a part of a batch");
         }
+        // The coordinator would refuse these too, but a round trip for each is too slow.
+        while (commandResult instanceof CommandResult.TryAgain
+            && connectionJob instanceof PipelineBatch
+            && replyQueue.hasRoom()
+            && deadlines.isJobOverdue()) {
+          settle(commandResult, context);
+        }
       }
       default -> throw new UnexpectedInput("a connection takes calls, pauses, room and answers");
     }

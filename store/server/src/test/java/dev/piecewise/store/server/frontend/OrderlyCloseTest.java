@@ -80,14 +80,14 @@ class OrderlyCloseTest {
   @Test
   void aVeryLongOneIsRefusedAtOnceSoThatItsRepliesCanBeRead() {
     for (int read = 0; read < 200; read++) {
-      client.sendBytes("*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n".repeat(1_000));
+      client.sendBytes("*2\r\n$4\r\nINCR\r\n$1\r\na\r\n".repeat(1_000));
     }
     drain();
-    commit();
     client.pass(100);
 
     assertThat(client.replies.size()).isEqualTo(200_000);
     assertThat(client.replies.getLast()).startsWith("-REFUSED");
+    assertThat(client.refusedByCoordinator).as("round trips").isLessThan(2_000);
   }
 
   @Test

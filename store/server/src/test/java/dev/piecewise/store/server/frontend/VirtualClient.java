@@ -39,6 +39,7 @@ final class VirtualClient {
   ClientShare share = ClientShare.UNLIMITED;
   RefusalLookUps.Need lookUps = RefusalLookUps.Need.NONE;
   long nowMillis;
+  int refusedByCoordinator;
 
   private final ArrayDeque<Object> toConnection = new ArrayDeque<>();
   private final List<SocketProtocol.Output> toSocket = new ArrayList<>();
@@ -136,6 +137,7 @@ final class VirtualClient {
   }
 
   private boolean refuse(Store.Request request) {
+    refusedByCoordinator++;
     return toConnection.add(new Store.Reply(request.tag(), new CommandResult.TryAgain()));
   }
 
