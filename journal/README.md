@@ -475,5 +475,22 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B342 | [One disk with a stale record stopped every election from disks](bug-342-unplugged-node.md) | Fixed |
 | B343 | [A second orderly stop needed `resume`](bug-343-second-orderly-stop.md) | Fixed |
 | B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Open |
+| B345 | [An idle cluster refused part of a batch of large values](bug-345-large-values-refused.md) | Fixed |
+| B346 | [A nameless client that opens with PING is taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Open |
+| B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Narrowed |
+| B348 | [The Java client's read of a free key starved](bug-348-a-free-key-starves.md) | Fixed |
+| B349 | [A pipelined `SETUSER` revived a deleted user](bug-349-pipelined-grant.md) | Fixed |
+| B350 | [`acl` took a name that the locale had garbled](bug-350-garbled-user-name.md) | Fixed |
+| B351 | [After `restore`, the saved users could not be set again](bug-351-saved-users-after-restore.md) | Fixed |
+| B352 | [`recover --witness` took the users of a drill](bug-352-users-of-a-drill.md) | Fixed |
 | B353 | [Five small `MULTI`s in doubt stopped a healthy shard](bug-353-patches-in-doubt-fill-a-shard.md) | Fixed |
 | B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Open |
+| B355 | [A very long Redisson batch runs several times](bug-355-redisson-reads-refusals-slowly.md) | Narrowed |
+| B356 | [A change of users during `recover` can revive a deleted user](bug-356-change-during-recover.md) | Open |
+| B357 to B359, and B363 to B365 | [Faults in the first fix of B311](bug-311-exit-and-static-state.md) | Fixed |
+| B360 and B366 | [Faults in the first fix of B308](bug-308-identity-of-records.md) | Fixed; B366 in part |
+| B361 | [Faults in the first fix of B301](bug-301-lambda-held-twice.md) | Fixed |
+| B362 | [Faults in the first fix of B310](bug-310-replay-passes-a-bug.md) | Fixed |
+| B367 | [Faults in the first fix of B304](bug-304-plan-with-an-unrun-check.md) | Fixed |
+| B368 | [Replaced originals wake while the share is away](bug-368-originals-wake-before-the-share.md) | Open |
+| B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
