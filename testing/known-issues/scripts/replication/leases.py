@@ -1,6 +1,5 @@
 """What the scripts about leases add to scenes.py."""
 from scenes import *
-from machines import Machines
 
 
 def stop(c, *nodes):
