@@ -16,7 +16,7 @@ class Failover:
         import ctypes
         self.libc, everybody = ctypes.CDLL(None, use_errno=True), range(c.n)
         freeze(c, *replaced); self.originals = {n: c.pid(n) for n in replaced}
-        c.undo.append(lambda: subprocess.run(["kill", "-9", *map(str, self.originals.values())]))
+        c.undo.append(lambda: subprocess.run(["kill", "-9", *map(str, self.originals.values())], stderr=subprocess.DEVNULL))
         c.kill(*{*everybody} - {*replaced})
         self.before = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
         need(self.libc.unshare(self.NETWORK) == 0, "a second network"); sh("ip link set lo up")
