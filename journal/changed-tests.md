@@ -1017,3 +1017,19 @@ An independent review read the differences of all existing tests, checks, models
 
 An independent review read these last three rows, and 9085d3b2, by which the shard's model tells apart reads that share an attempt. All are as strict.
 It also saw `decline-overlooks-a-told-credit` found with five seeds of five, and did not get to `funds-are-taken-for-a-commit`.
+
+## The fixes of B231 to B369
+
+| Test | Change | Why |
+|---|---|---|
+| `LostCoordinatorTest`, `DuplicateIdTest` | Six cores in place of three | Both failed on a busy machine, where nodes that start cold under an open-loop load answered one request too late. On three cores the first fails at 305d4910 too; that was not shown for the second. The slow cold start is not fixed |
+| `WitnessTest.aRestartOfAllWaitsForAWitnessThatIsAway…`, `RevocationTest` | They stop nodes by `SIGTERM`, not by `SIGKILL` | A power cut while the witness is away must now wait for `resume`. `StaleRecordTest` has that case |
+| `WitnessShareTest` | The case of the receipts went with them. The case on real processes runs on a new machine, with the marker | A loopback founder whose witness is a bare or missing mount point is no longer refused |
+| `BootstrapTest`, `RestoreTest`, `PeerNameTest` | They vouch, run `resume` or make the marker where a node now waits | The node cannot tell otherwise that its witness is current |
+| `WitnessPollerTest`, `WitnessStoreTest` | Ported to the new lease. An earlier start is forgotten after 60 marks | The mechanism was replaced |
+| `RollingUpgradeTest`, `AbsurdPeerTest`, `OldFoldersTest` | The pretended next release goes from version 2 to 3, and the folders of 305d4910 are opened too | Version 2 is now real |
+| `ClientAccessTest` | Five cases demand other replies. An ordinary hidden cursor may come back a few places early | They demanded B250, B255, B265, B267, and a close that could tear a `MULTI` |
+| `KeyIndexTest`, `JavaClientTest`, `ReconciliationTest`, `StaleVerdictsTest` | Their cases demand the right result | They demanded B256, B245, B260 and B303 |
+| `ShardModel`, `PlacementModel` | A range scan awaits only the attempts that name its prefix. The directory may refuse a fenced change | B288, and the order of changes to users |
+| `ScaleChecks` | "Nobody waits for nothing" excuses only the debits behind a reservation | It excused the whole shard |
+| `SecondJvmTest`, `StorePlanTest`, `StarvationDetectorTest`, `BlockedKeyTest` | Their set-up follows the code | The assertions are the same |
