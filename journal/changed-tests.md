@@ -1033,3 +1033,4 @@ It also saw `decline-overlooks-a-told-credit` found with five seeds of five, and
 | `ShardModel`, `PlacementModel` | A range scan awaits only the attempts that name its prefix. The directory may refuse a fenced change | B288, and the order of changes to users |
 | `ScaleChecks` | "Nobody waits for nothing" excuses only the debits behind a reservation | It excused the whole shard |
 | `SecondJvmTest`, `StorePlanTest`, `StarvationDetectorTest`, `BlockedKeyTest` | Their set-up follows the code | The assertions are the same |
+| `NodeMessagesTest` | The two `DiskInDoubt` messages join those that no healthy node sends | **No check delivers them to a real replica.** Monitors of placement see them sent, and `StaleRecordTest` covers real processes. A check is still wanted |
