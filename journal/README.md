@@ -494,3 +494,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B367 | [Faults in the first fix of B304](bug-304-plan-with-an-unrun-check.md) | Fixed |
 | B368 | [Replaced originals wake while the share is away](bug-368-originals-wake-before-the-share.md) | Open |
 | B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
+| B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed, by reasoning |

@@ -17,12 +17,13 @@ public final class ResourceLimits {
   /** Beyond this share of the old generation, the JVM would do little but collect garbage. */
   private static final double FULL = 0.9;
 
-  private static final List<MemoryPoolMXBean> OLD_GENERATION =
+  private static final List<MemoryPoolMXBean> HEAP =
       ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(
-              pool ->
-                  pool.isCollectionUsageThresholdSupported() && pool.isUsageThresholdSupported())
+          .filter(MemoryPoolMXBean::isCollectionUsageThresholdSupported)
           .toList();
+
+  private static final List<MemoryPoolMXBean> OLD_GENERATION =
+      HEAP.stream().filter(MemoryPoolMXBean::isUsageThresholdSupported).toList();
 
   private final long startNanos = System.nanoTime();
   private volatile Duration time;
@@ -94,10 +95,15 @@ public final class ResourceLimits {
     }
   }
 
+  /** What did not fit in the old generation stays in the young one, and counts too. */
   private static boolean isHeapFull() {
+    long live = 0;
+    for (MemoryPoolMXBean pool : HEAP) {
+      live += pool.getCollectionUsage().getUsed();
+    }
     for (MemoryPoolMXBean pool : OLD_GENERATION) {
       MemoryUsage usage = pool.getCollectionUsage();
-      if (usage.getMax() > 0 && usage.getUsed() > FULL * usage.getMax()) {
+      if (usage.getMax() > 0 && live > FULL * usage.getMax()) {
         return true;
       }
     }
