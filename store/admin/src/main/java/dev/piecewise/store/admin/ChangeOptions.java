@@ -18,6 +18,9 @@ final class ChangeOptions {
   /** A new leader or replica takes a moment to show. */
   private static final Duration SETTLING = Duration.ofSeconds(5);
 
+  /** Nodes follow a change up within a second, unless they are cut off. */
+  private static final Duration FOLLOW_UP = Duration.ofSeconds(30);
+
   private static final Duration POLL = Duration.ofMillis(50);
 
   @Spec(Spec.Target.MIXEE)
@@ -53,6 +56,16 @@ final class ChangeOptions {
       Function<ChangeReport, String> sentence,
       Function<ClusterSnapshot, Optional<String>> news)
       throws InterruptedException {
+    return make(words, sentence, news, _ -> Optional.empty());
+  }
+
+  /** The same for a change that nodes must follow up. Their {@code remainder} is a clause. */
+  int make(
+      List<?> words,
+      Function<ChangeReport, String> sentence,
+      Function<ClusterSnapshot, Optional<String>> news,
+      Function<ClusterSnapshot, Optional<String>> remainder)
+      throws InterruptedException {
     ClusterSnapshot before = ClusterSnapshot.of(target.config());
     ChangeReport changeReport;
     try (var _ =
@@ -65,19 +78,30 @@ final class ChangeOptions {
       out.println(Json.write(changeReport));
     }
     ChangeSubmission.requireDone(changeReport);
-    awaitSettled(before);
+    awaitSettled(before, remainder);
     if (!json) {
       out.println(sentence.apply(changeReport));
     }
     return Exit.HELD;
   }
 
-  /** Waits until each shard that has changed has a leader, and its running replicas all count. */
-  private static void awaitSettled(ClusterSnapshot before) throws InterruptedException {
-    Instant deadline = Instant.now().plus(SETTLING);
-    while (!ClusterSnapshot.of(before.config()).hasSettledSince(before.atlas())
-        && Instant.now().isBefore(deadline)) {
-      Thread.sleep(POLL);
+  /**
+   * Waits until nothing remains, and for a moment until each shard that has changed has a leader
+   * and its running replicas all count.
+   */
+  private static void awaitSettled(
+      ClusterSnapshot before, Function<ClusterSnapshot, Optional<String>> remainder)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(FOLLOW_UP);
+    for (Instant settled = Instant.now().plus(SETTLING); ; Thread.sleep(POLL)) {
+      ClusterSnapshot now = ClusterSnapshot.of(before.config());
+      Optional<String> left = remainder.apply(now);
+      if (left.isPresent() && Instant.now().isAfter(deadline)) {
+        throw new Exit(Exit.INCONCLUSIVE, "the change was made, but " + left.get() + ".");
+      } else if (left.isEmpty()
+          && (now.hasSettledSince(before.atlas()) || Instant.now().isAfter(settled))) {
+        return;
+      }
     }
   }
 }

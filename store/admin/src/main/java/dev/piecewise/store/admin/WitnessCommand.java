@@ -1,7 +1,10 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.node.NodeReport;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -17,7 +20,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Names the cluster's witness, by which it knows disks that have gone back.",
       "The folder is made if need be, and every node that runs must see it at this path. Returns"
-          + " once it holds the cluster's record."
+          + " once it could vouch for each of them after a power cut."
     })
 public final class WitnessCommand implements Callable<Integer> {
   @Parameters(
@@ -64,7 +67,24 @@ public final class WitnessCommand implements Callable<Integer> {
         _ ->
             folder
                 .map(it -> "The witness is " + it + ".")
-                .orElse("The cluster has no witness: a restart of all nodes waits for resume."));
+                .orElse("The cluster has no witness: a restart of all nodes waits for resume."),
+        ClusterProgress::ofChanges,
+        WitnessCommand::unrecordedIn);
+  }
+
+  /** The directory's first record has the marks of a second ago, which may be stale by now. */
+  private static Optional<String> unrecordedIn(ClusterSnapshot cluster) {
+    Collection<NodeReport> reports = cluster.reports().values();
+    long latest = reports.stream().mapToLong(NodeReport::epoch).reduce(0, Math::max);
+    List<Integer> nodes =
+        reports.stream()
+            .filter(it -> it.disk().verdict() == DiskVerdict.CURRENT)
+            .filter(it -> it.epoch() < latest || it.disk().unrecorded())
+            .map(NodeReport::id)
+            .toList();
+    return nodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of("the witness has no mark of " + Diagnosis.name(nodes) + " yet");
   }
 
   private static void requireNone(SortedMap<Integer, String> problems) {

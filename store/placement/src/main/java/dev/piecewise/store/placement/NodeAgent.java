@@ -91,6 +91,7 @@ public final class NodeAgent implements Machine<Object> {
    * @param start the name of this start, for {@link DirectoryProtocol.Resume}
    * @param witness where it takes the witness to be
    * @param witnessProblem why it has not been able to use that, while it waits
+   * @param unrecorded whether that one lacks its marks, or its disk the topology that names it
    */
   public record Status(
       Topology chart,
@@ -100,7 +101,8 @@ public final class NodeAgent implements Machine<Object> {
       DiskVerdict disk,
       long start,
       String witness,
-      Optional<String> witnessProblem) {}
+      Optional<String> witnessProblem,
+      boolean unrecorded) {}
 
   private record Tick() {}
 
@@ -169,7 +171,8 @@ public final class NodeAgent implements Machine<Object> {
           DiskVerdict.WAITING,
           start,
           Witness.NONE,
-          Optional.empty());
+          Optional.empty(),
+          false);
     }
     DiskVerdict verdict = diskMarks.verdict();
     return new Status(
@@ -180,7 +183,8 @@ public final class NodeAgent implements Machine<Object> {
         verdict == DiskVerdict.CURRENT && !hasPassed() ? DiskVerdict.WAITING : verdict,
         start,
         restartCheck.witness(topology),
-        restartCheck.problem());
+        restartCheck.problem(),
+        restartCheck.isUnrecorded(topology) || durable < topology.epoch());
   }
 
   /** See {@link RestartCheck#mustRestart}. */

@@ -48,8 +48,8 @@ final class RestartCheck {
   /** Whether the witness has acknowledged this start, so that a rival would see it. */
   private boolean isAnnounced;
 
-  /** Whether the witness gets every mark, and took the last. */
-  private boolean isBeingRecorded;
+  /** The witness that gets every mark and took the last, or null. */
+  private String recordedAt;
 
   /** How much longer the directory alone is asked. */
   private int ticksLeft;
@@ -283,14 +283,23 @@ final class RestartCheck {
       askWitness(topology, context);
     } else if (lookTicksLeft > 0) {
       lookAtTheWitness(topology, context);
-    } else if (rules.recordsEveryMark()
-        && isOnRecord()
-        && marks.isOriginal()
-        && !location.equals(Witness.NONE)
-        && !location.equals(asked)) {
+    } else if (recordsMarksAt(location) && !location.equals(asked)) {
       DiskMark mark = marks.durable().orElseThrow();
       send(new Witness.RecordStart(location, mark, context.self(Witness.CLIENT)), context);
     }
+  }
+
+  private boolean recordsMarksAt(String location) {
+    return rules.recordsEveryMark()
+        && isOnRecord()
+        && marks.isOriginal()
+        && !location.equals(Witness.NONE);
+  }
+
+  /** Whether the witness has yet to take its marks, as a new one has. */
+  boolean isUnrecorded(Topology topology) {
+    String location = witness(topology);
+    return recordsMarksAt(location) && !location.equals(recordedAt);
   }
 
   private void askWitness(Topology topology, Context context) {
@@ -347,14 +356,14 @@ final class RestartCheck {
         }
         isWitnessed = true;
         isAnnounced = true;
-        isBeingRecorded = rules.recordsEveryMark();
+        recordedAt = rules.recordsEveryMark() ? reply.location() : null;
       }
       case Witness.Failed(_, String reason) -> {
         problem = Optional.of(reason);
         lookTicksLeft = isOnRecord() ? 0 : lookTicksLeft;
         // The record is stale from now on, and a snapshot must show that without waiting for ticks.
-        if (isBeingRecorded && marks.advanceBy(RestartRules.STALE_AT_MARKS, context)) {
-          isBeingRecorded = false;
+        if (recordedAt != null && marks.advanceBy(RestartRules.STALE_AT_MARKS, context)) {
+          recordedAt = null;
         }
       }
       case Witness.Contents _, Witness.Written _, Witness.Superseded _, Witness.Forwarded _ -> {}

@@ -89,7 +89,8 @@ class DamageTest {
       load.awaitCommits();
 
       for (Path obstacle : obstacles) {
-        Folders.erase(obstacle);
+        // In one step, since the node deletes an empty one.
+        Files.move(obstacle, dir.resolve(obstacle.getFileName()));
       }
       cluster.awaitHealthy();
       cluster.kill(1);

@@ -168,6 +168,24 @@ class WitnessTest {
             cluster.run("recover", "--witness", next, "--accept-data-loss").succeeds());
   }
 
+  /** B371. */
+  @Test
+  void aNewWitnessVouchesForEveryDiskOnceItIsNamed() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      set(cluster, 0, "k", "saved");
+      Scenes.unmount(cluster.witness());
+      cluster.run("witness", dir.resolve("next")).succeeds();
+      cluster.killAll();
+      for (int node : ALL) {
+        assertThat(dir.resolve("next"))
+            .isDirectoryContaining("glob:**-%08x-*.start".formatted(node));
+      }
+
+      ALL.forEach(cluster::start);
+      assertHolds(cluster, 0, "k", "saved");
+    }
+  }
+
   @Test
   void aFormerWitnessThatIsGoneForGoodCanBeForgotten() throws Exception {
     try (var cluster = TestCluster.start(dir, 1, 1)) {

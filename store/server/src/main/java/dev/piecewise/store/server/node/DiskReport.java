@@ -12,6 +12,7 @@ import java.util.Objects;
  * @param witness the folder that it takes for the witness, or null if it knows of none
  * @param witnessProblem why it cannot use that folder, or null if it can or has no need to
  * @param formerWitnesses the folders that the directory has yet to tell of their successor
+ * @param unrecorded whether it runs, but that folder could not yet vouch for it after a power cut
  */
 public record DiskReport(
     DiskVerdict verdict,
@@ -19,6 +20,7 @@ public record DiskReport(
     String witness,
     String witnessProblem,
     List<String> formerWitnesses,
+    boolean unrecorded,
     Lease lease) {
   /**
    * Why the node has no lease, if so.
@@ -44,7 +46,7 @@ public record DiskReport(
       String witness,
       String witnessProblem,
       List<String> formerWitnesses) {
-    this(verdict, start, witness, witnessProblem, formerWitnesses, null);
+    this(verdict, start, witness, witnessProblem, formerWitnesses, false, null);
   }
 
   /** Whether it answers no client until the witness or its peers return, or {@code resume}. */

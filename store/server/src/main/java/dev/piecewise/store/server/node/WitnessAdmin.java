@@ -89,6 +89,7 @@ public final class WitnessAdmin {
         agent.witness().equals(Witness.NONE) ? null : access.describe(agent.witness()),
         agent.witnessProblem().or(() -> directoryProblem).orElse(null),
         agent.chart().formerWitnesses().stream().map(access::describe).toList(),
+        agent.unrecorded(),
         new DiskReport.Lease(lease.awaited(), lease.isReplaced()));
   }
 
