@@ -8,6 +8,8 @@
 
 **Not taken.** Carrying the users in the subcommand: they would be lost if it were killed after the record was voided.
 
-**Cost.** It waits for version 2. If no survivor has a change and the witness is lost too, nothing has it.
+**At version 1.** The fix first waited for version 2. But all of it happens within each survivor, and the stored list is of a type that 305d4910 knows. So only the talk between replicas waits now.
 
-**Test.** `RevocationTest.recoverKeepsADeletionThatOnlyTheWitnessHas`.
+**Cost.** If no survivor has a change and the witness is lost too, nothing has it.
+
+**Test.** `RevocationTest.recoverKeepsADeletionThatOnlyTheWitnessHas`, and `RecoveredUsersTest.theDeletionIsKeptAtVersionOneToo`.

@@ -10,4 +10,6 @@
 
 **Cost.** One small exchange between each pair of nodes for each change, from version 2 on. A cluster without users sends nothing.
 
+**At version 1** it stays open, though a fix is possible. Any peer may be of 305d4910 by the time that a message arrives, and version 1 has no message by which a peer shows its users. A node could send every peer the topology blindly, for ever. That was not built: `upgrade` closes the gap.
+
 **Test.** `RevocationTest.aChangeReachesANodeThroughItsOnlyPeer`.

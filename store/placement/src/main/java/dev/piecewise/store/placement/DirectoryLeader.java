@@ -44,6 +44,7 @@ final class DirectoryLeader {
   private final ReportedMarks reportedMarks;
   private final WitnessWriter witnessWriter;
   private final UserReads userReads;
+  private final UserRecall userRecall;
   private final TreeMap<Integer, Doubt> doubts = new TreeMap<>();
 
   /** The number of the last confirmation that the table has answered. */
@@ -73,6 +74,7 @@ final class DirectoryLeader {
     movePlanner =
         new MovePlanner(topologyStore, nodeLiveness, slowNodes, shardWeights, tasks, settings);
     userReads = new UserReads(topologyStore);
+    userRecall = new UserRecall(topologyStore);
     reportedMarks = new ReportedMarks(topologyStore);
     witnessWriter = new WitnessWriter(topologyStore, reportedMarks);
   }
@@ -91,9 +93,12 @@ final class DirectoryLeader {
   }
 
   void take(Placement.Ask ask, Context context) {
-    boolean needsNoWitness =
-        ask.change() instanceof TopologyChange.SetWitness
-            || ask.change() instanceof TopologyChange.Fenced;
+    boolean isFenced = ask.change() instanceof TopologyChange.Fenced;
+    if ((isFenced || ask.change() instanceof TopologyChange.OfUsers)
+        && !userRecall.admits(new DirectoryProtocol.ForwardedRequest(ask), context)) {
+      return;
+    }
+    boolean needsNoWitness = isFenced || ask.change() instanceof TopologyChange.SetWitness;
     boolean mayTake = needsNoWitness ? mayWrite() : mayChange();
     if (mayTake && changeValidator.take(ask, context)) {
       movePlanner.heed(ask.change());
@@ -170,7 +175,7 @@ final class DirectoryLeader {
   }
 
   void hear(DirectoryProtocol.ReadUsers read, Context context) {
-    if (abreast) {
+    if (abreast && userRecall.admits(read, context)) {
       userReads.begin(read, witnessWriter.problem().isPresent(), context);
     }
   }
@@ -180,14 +185,13 @@ final class DirectoryLeader {
    * raise its epoch, which must not take it past a witness that still has a later topology.
    */
   void recall(UserList users, Context context) {
-    Topology draft = topologyStore.draft();
-    if (users.epoch() > draft.users().orElse(UserList.NONE).epoch()
-        && witnessWriter.hasTriedOnce()
-        && mayChange()) {
-      context.mark("users recalled");
-      topologyStore.putUsers(
-          new UserList(Math.max(users.epoch(), draft.epoch() + 1), users.users()));
-      topologyStore.flush(context);
+    boolean mayLog = witnessWriter.hasTriedOnce() && mayChange();
+    for (DirectoryProtocol.ToDirectory request : userRecall.hear(users, mayLog, context)) {
+      if (request instanceof DirectoryProtocol.ForwardedRequest(Placement.Ask ask)) {
+        take(ask, context);
+      } else {
+        hear((DirectoryProtocol.ReadUsers) request, context);
+      }
     }
   }
 

@@ -21,8 +21,15 @@ public final class UserProtocol {
 
   public sealed interface ToClient {}
 
-  /** From its own node, once the cluster's version allows this protocol. */
-  public record Enable(Ref<ToClient> client) implements ToReplica {}
+  /**
+   * From its own node, as that starts and when the cluster's version rises.
+   *
+   * @param withPeers whether the version allows this protocol between nodes
+   */
+  public record Enable(Ref<ToClient> client, boolean withPeers) implements ToReplica {}
+
+  /** From the directory on its own node, which gets {@link DirectoryProtocol.RecallUsers}. */
+  public record QueryLatest() implements ToReplica {}
 
   /**
    * From the client, which asks again if no reply comes.

@@ -46,8 +46,10 @@ public final class UserReplica implements Machine<Object> {
 
   private boolean isTicking;
 
-  /** Null until it is enabled. Till then it sends and stores nothing. */
+  /** Null until it is enabled. Till then it takes no users but its topology's. */
   private Ref<UserProtocol.ToClient> client;
+
+  private boolean withPeers;
 
   public static Blueprint blueprint() {
     return new Blueprint(INTERFACES, _ -> new UserReplica());
@@ -70,8 +72,10 @@ public final class UserReplica implements Machine<Object> {
       case Topology later -> follow(later, context);
       case UserProtocol.Enable enable -> {
         client = enable.client();
+        withPeers |= enable.withPeers();
         spread(context);
       }
+      case UserProtocol.QueryLatest() -> offerToDirectory(context);
       case UserProtocol.ToReplica _ when client == null -> {}
       case UserProtocol.Read read -> {
         var request = new DirectoryProtocol.ReadUsers(context.self().node(), read);
@@ -143,7 +147,7 @@ public final class UserReplica implements Machine<Object> {
     List<Integer> targets =
         topology.members().stream()
             .map(ClusterMember::id)
-            .filter(node -> node != self && !topology.isRemoved(node))
+            .filter(node -> withPeers && node != self && !topology.isRemoved(node))
             .filter(
                 node ->
                     isAhead()
@@ -151,12 +155,18 @@ public final class UserReplica implements Machine<Object> {
             .toList();
     targets.forEach(node -> context.send(UserProtocol.replicaAt(node), digest(true, context)));
     if (isAhead() && directory().contains(self)) {
-      context.send(DirectoryProtocol.directoryAt(self), new DirectoryProtocol.RecallUsers(latest));
+      offerToDirectory(context);
     }
     isTicking = isAhead() || !targets.isEmpty();
     if (isTicking) {
       context.setTimer(new Tick(), PERIOD);
     }
+  }
+
+  private void offerToDirectory(Context context) {
+    context.send(
+        DirectoryProtocol.directoryAt(context.self().node()),
+        new DirectoryProtocol.RecallUsers(latest));
   }
 
   private Digest digest(boolean wantsReply, Context context) {

@@ -35,7 +35,7 @@ final class RevokingOperator implements Machine<Object> {
   public void start(Context context) {
     context.send(
         UserProtocol.replicaAt(context.self().node()),
-        new UserProtocol.Enable(context.self(UserProtocol.CLIENT)));
+        new UserProtocol.Enable(context.self(UserProtocol.CLIENT), true));
     if (context.self().node() == 0) {
       remind(new Tick(), context);
     }

@@ -40,7 +40,7 @@ import java.util.function.LongPredicate;
  * directory.
  */
 final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient> {
-  /** The first that has the {@link UserProtocol}. */
+  /** The first that has the {@link UserProtocol} between nodes. */
   private static final int VERSION = 2;
 
   /** What a read gives before that version. */
@@ -88,7 +88,9 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
   void start() {
     submitter = new ChangeSubmitter(node);
     graceEndNanos = System.nanoTime() + GRACE.toNanos();
-    enableWhenAllowed(node.attach(replica, _ -> this, UserProtocol.CLIENT));
+    Ref<UserProtocol.ToClient> self = node.attach(replica, _ -> this, UserProtocol.CLIENT);
+    node.send(replica, new UserProtocol.Enable(self, false));
+    enableWhenAllowed(self);
     hasStoredUsers =
         node.inspect(replica, UserReplica.class, UserReplica::latest)
             .thenAccept(stored -> control.learn(stored, false));
@@ -208,7 +210,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
 
   private void enableWhenAllowed(Ref<UserProtocol.ToClient> self) {
     if (version.active() >= VERSION) {
-      node.send(replica, new UserProtocol.Enable(self));
+      node.send(replica, new UserProtocol.Enable(self, true));
       isEnabled = true;
     } else {
       after(VERSION_POLL, () -> enableWhenAllowed(self));

@@ -1,0 +1,96 @@
+package dev.piecewise.store.admin;
+
+import dev.piecewise.store.server.node.NodeReport;
+import java.util.stream.Stream;
+import dev.piecewise.cli.Verb;
+import dev.piecewise.cli.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.server.generation.Generation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All disks go back to before a deletion of a user, which only the witness still has. */
+@Timeout(300)
+class RecoveredUsersTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
+
+  @TempDir Path dir;
+
+  /** B356. The directory leads again on its old users, and cannot reach the witness. */
+  @Test
+  void aChangeDuringRecoverRevivesNobody() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
+      var logins = new Logins(cluster);
+      goBackToBeforeADeletion(cluster);
+      var recover = new FutureTask<>(() -> cluster.run("recover", "--accept-data-loss"));
+      Thread.ofVirtual().start(recover);
+      cluster.await("a generation has begun", _ -> haveAllLeftTheFirstGeneration());
+      Files.move(cluster.witness(), dir.resolve("away"));
+      cluster.await("the directory leads", _ -> reports().anyMatch(it -> it.directory() != null && it.directory().serving()));
+      for (int tries = 0; tries < 4; tries++) {
+        try (var operator = cluster.connectAsOperator(0)) {
+          operator.call("ACL", "SETUSER", "cards", "off");
+        }
+      }
+      Files.move(dir.resolve("away"), cluster.witness());
+      recover.get().succeeds();
+
+      logins.acl("SETUSER cards on").succeeds();
+      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default");
+      assertThat(NODES).noneMatch(node -> logins.admits(node, "loans", "pw"));
+    }
+  }
+
+  /** B264. */
+  @Test
+  void theDeletionIsKeptAtVersionOneToo() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
+      cluster.run("down").succeeds();
+      for (int node : NODES) {
+        Files.delete(cluster.data(node).resolve("cluster-version-2"));
+      }
+      cluster.run("up").succeeds();
+      goBackToBeforeADeletion(cluster);
+      cluster.run("recover", "--accept-data-loss").succeeds();
+
+      assertThat(cluster.status().version().cluster()).isEqualTo(1);
+      assertThat(NODES).noneMatch(node -> new Logins(cluster).admits(node, "loans", "pw"));
+      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("default");
+    }
+  }
+
+  private Stream<NodeReport> reports() {
+    return LocalCluster.in(new ClusterFolder(dir.resolve("c"))).survey().reports().values().stream();
+  }
+
+  private boolean haveAllLeftTheFirstGeneration() {
+    return reports()
+            .filter(it -> !it.generation().current().equals(Generation.FIRST))
+            .count()
+        == NODES.size();
+  }
+
+  private void goBackToBeforeADeletion(TestCluster cluster) throws IOException {
+    var logins = new Logins(cluster);
+    logins.acl("SETUSER loans on >pw ~loans:* +@all").succeeds();
+    cluster.run("down").succeeds();
+    for (int node : NODES) {
+      DurabilityTest.copy(cluster.data(node), dir.resolve("copy-" + node));
+    }
+    cluster.run("up").succeeds();
+    logins.acl("DELUSER loans").succeeds();
+    cluster.killAll();
+    for (int node : NODES) {
+      Files.move(cluster.data(node), dir.resolve("lost-" + node));
+      Files.move(dir.resolve("copy-" + node), cluster.data(node));
+    }
+    NODES.forEach(cluster::start);
+  }
+}
