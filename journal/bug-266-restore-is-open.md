@@ -8,6 +8,6 @@
 
 **Not taken.** Putting the users in the backup: a restore would revive all who were deleted since, and every backup would hold hashes.
 
-**Cost.** A field in the manifest, which the earlier release refuses. An earlier backup does not have it and keeps its checksum. It restores as before, and `restore` says that it cannot tell.
+**Cost.** A field in the manifest, which the earlier release refuses. An earlier backup does not have it and keeps its checksum. At first it restored as an open cluster, with a note. Now `restore` and a founder that would be open refuse it, until the operator gives `--secure` or `--insecure`. Making it secure unasked would have broken the clients of an open cluster without a word. A script that restores such a backup needs the flag.
 
-**Test.** `FailClosedTest.theRestoreOfAClosedClusterNeedsLogins`.
+**Test.** `FailClosedTest.theRestoreOfAClosedClusterNeedsLogins`, and `OldFoldersTest.aBackupIsRestored`.

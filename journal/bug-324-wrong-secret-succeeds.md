@@ -4,8 +4,8 @@
 
 **Cause.** They used the secret only to make a change.
 
-**Fix.** Both first prove it to a node, and so does `up` while nodes run.
+**Fix.** Both first prove it to a node, and so do `up` and `start` while nodes run. `start` had begun a node that no peer would talk to, and said that it answered. The nodes are asked all at once, so that a paused one costs no time.
 
-**Cost.** None.
+**Cost.** `start` waits 5 s if every node that runs is paused.
 
-**Test.** `FailClosedTest.aWrongSecretIsRefusedThoughThereIsNothingToDo`.
+**Test.** `FailClosedTest.aWrongSecretIsRefusedThoughThereIsNothingToDo` and `noNodeIsStartedWithAnotherSecretThanItsPeers`.

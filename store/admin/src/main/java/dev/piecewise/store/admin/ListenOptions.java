@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.server.backup.BackupManifest;
 import dev.piecewise.store.server.node.ClusterConfig.Member;
 import dev.piecewise.store.server.node.Connectivity;
 import picocli.CommandLine.Mixin;
@@ -7,6 +8,10 @@ import picocli.CommandLine.Option;
 
 /** The flags for where a node listens, and whom it lets in. */
 final class ListenOptions {
+  static final String LOGINS_UNKNOWN =
+      "the backup does not say whether clients had to log in: give --secure if they did, or"
+          + " --insecure to serve its data to all";
+
   @Option(
       names = "--listen",
       paramLabel = "CLIENT,PEER",
@@ -45,13 +50,16 @@ final class ListenOptions {
     return own.listeningAt(bound.client(), bound.peer());
   }
 
-  /** For the restore of a cluster that needed logins: ends the verb unless this node will too. */
-  void requireLogins(Connectivity own, Member self) {
-    if (!own.secure() && (insecure || own.isOnlyOnLoopback(self))) {
+  /** Ends the verb if this node would open a backup to all that may have needed logins. */
+  void requireLoginsOf(BackupManifest backup, Connectivity own, Member self) {
+    boolean isOpen = !own.secure() && (insecure || own.isOnlyOnLoopback(self));
+    if (isOpen && Boolean.TRUE.equals(backup.needsLogins())) {
       throw new Exit(
           Exit.BAD_INPUT,
           "the backup's cluster needed logins, and this node would be open to all: give --secure,"
               + " now and at each start.");
+    } else if (isOpen && backup.needsLogins() == null && !insecure) {
+      throw new Exit(Exit.BAD_INPUT, LOGINS_UNKNOWN + ". Each start needs --secure too.");
     }
   }
 

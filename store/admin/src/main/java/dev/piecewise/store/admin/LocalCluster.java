@@ -111,12 +111,19 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   private void provideSecret() throws IOException {
     if (isStopped()) {
       folder.settleSecret();
+    }
+    requireSecretOfRunningNodes();
+  }
+
+  void requireSecretOfRunningNodes() {
+    List<Integer> running = ids().stream().filter(id -> process(id).isPresent()).toList();
+    if (running.isEmpty()) {
+      return;
     } else if (folder.givenSecret().isEmpty() && Files.notExists(folder.secretFile().path())) {
       throw new Exit(
           Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
-    } else {
-      Operators.requireSecret(survey(), folder.secretFile().read());
     }
+    Operators.requireSecret(config, running, folder.secretFile().read());
   }
 
   /**

@@ -229,8 +229,8 @@ public final class NodeCommand implements Callable<Integer> {
               + " or restore another cluster, delete the removed entries and each \"joined\".");
     }
     if (found) {
-      if (backup.map(it -> it.manifest().needsLogins()).orElse(false)) {
-        listening.requireLogins(config.connectivity(), self);
+      if (backup.isPresent()) {
+        listening.requireLoginsOf(backup.get().manifest(), config.connectivity(), self);
       }
       String location = prepareWitness(config);
       try (BulkLoader bulkLoader =

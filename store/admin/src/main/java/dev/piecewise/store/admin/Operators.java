@@ -1,5 +1,7 @@
 package dev.piecewise.store.admin;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Collection;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.client.Client;
@@ -33,13 +35,32 @@ public final class Operators {
 
   /** Ends the verb if the first node that answers has another secret. */
   static void requireSecret(ClusterSnapshot cluster, ClusterSecret secret) {
-    ClusterConfig config = cluster.config();
-    for (int node : cluster.reports().keySet()) {
-      try (var _ = connect(config, node, secret, SILENCE)) {
-        return;
-      } catch (IOException _) {
-        // Another node may answer.
-      }
+    requireSecret(cluster.config(), cluster.reports().keySet(), secret);
+  }
+
+  /** Asks all at once, so that a node which is paused costs no time. */
+  static void requireSecret(ClusterConfig config, Collection<Integer> nodes, ClusterSecret secret) {
+    var verdict = new CompletableFuture<Optional<Exit>>();
+    CompletableFuture<?>[] tries =
+        nodes.stream()
+            .map(
+                node ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          try (var _ = connect(config, node, secret, SILENCE)) {
+                            verdict.complete(Optional.empty());
+                          } catch (Exit refusal) {
+                            verdict.complete(Optional.of(refusal));
+                          } catch (IOException _) {
+                            // Another node may answer.
+                          }
+                        },
+                        Thread.ofVirtual()::start))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.anyOf(verdict, CompletableFuture.allOf(tries)).join();
+    Optional<Exit> refusal = verdict.getNow(Optional.empty());
+    if (refusal.isPresent()) {
+      throw refusal.get();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import picocli.CommandLine.Option;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.backup.BackupManifest;
@@ -27,10 +28,22 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private FolderOption where;
   @Mixin private ShapeOptions shape;
 
+  @Option(
+      names = "--secure",
+      description = "Serves only clients that log in. Default: as the backup's cluster did.")
+  private boolean secure;
+
+  @Option(
+      names = "--insecure",
+      description = "Serves every client, if the backup does not say whether they had to log in.")
+  private boolean insecure;
+
   @Override
   public Integer call() throws IOException {
     if (where.dir == null) {
       throw new Exit(Exit.BAD_INPUT, "name the new cluster's folder with --dir.");
+    } else if (secure && insecure) {
+      throw new Exit(Exit.BAD_INPUT, "give --secure or --insecure, not both.");
     }
     BackupFolder backup;
     try (var _ = progress("Checking the backup.")) {
@@ -38,7 +51,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     BackupManifest manifest = backup.manifest();
     shape.defaultTo(manifest);
-    boolean isClosed = Boolean.TRUE.equals(manifest.needsLogins());
+    boolean isClosed = needsLogins(manifest);
     if (isClosed) {
       shape.connectBy(Connectivity::secured);
     }
@@ -61,16 +74,21 @@ public final class RestoreCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .println(
-              "Clients must log in, as they had to before. A backup has no users: set them with"
-                  + " acl.");
-    } else if (manifest.needsLogins() == null) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              "This backup has no users, and does not say whether clients had to log in. If so, add"
-                  + " --secure.");
+              "Clients must log in. A backup has no users: set them with acl.");
     }
     return Exit.HELD;
+  }
+
+  private boolean needsLogins(BackupManifest manifest) {
+    boolean wasClosed = Boolean.TRUE.equals(manifest.needsLogins());
+    if (wasClosed && insecure) {
+      throw new Exit(
+          Exit.BAD_INPUT,
+          "the backup's cluster needed logins: restore it so. Then up --insecure would open it.");
+    } else if (manifest.needsLogins() == null && !secure && !insecure) {
+      throw new Exit(Exit.BAD_INPUT, ListenOptions.LOGINS_UNKNOWN + ".");
+    }
+    return wasClosed || secure;
   }
 
   private Progress progress(String news) {

@@ -24,6 +24,7 @@ public final class StartCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     LocalCluster cluster = LocalCluster.in(where.folder());
     var member = Exit.onBadInput(() -> cluster.config().node(id));
+    cluster.requireSecretOfRunningNodes();
     cluster.start(id);
     spec.commandLine().getOut().printf("Node %d answers on %s.%n", id, member.client());
     return Exit.HELD;

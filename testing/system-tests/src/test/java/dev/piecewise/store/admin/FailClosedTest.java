@@ -1,5 +1,9 @@
 package dev.piecewise.store.admin;
 
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.net.URI;
 import static dev.piecewise.store.admin.Logins.say;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +97,42 @@ class FailClosedTest {
         cluster.run(verb, "--secret-file", wrong).isRefused("another secret");
         cluster.run(verb).succeeds();
       }
+    }
+  }
+
+  @Test
+  void noNodeIsStartedWithAnotherSecretThanItsPeers() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("c"), 1, 1, "--coordinators=1")) {
+      Path wrong = Files.writeString(dir.resolve("wrong"), "secret");
+      cluster.kill(1);
+      cluster.run("start", 1, "--secret-file", wrong).isRefused("another secret");
+      assertThat(cluster.runs(1)).isFalse();
+      cluster.run("start", 1).succeeds();
+    }
+  }
+
+  @Test
+  void aStrangerIsToldNoCountOfKeysOnceLoginsAreNeeded() throws Exception {
+    try (var cluster = TestCluster.start(dir.resolve("c"), 1, 1)) {
+      var logins = new Logins(cluster);
+      String count = "(?s).*\"keys\" ?: ?1.*";
+      logins.asOperator(0, "SET loans:1 x");
+      cluster.await("the key is counted", _ -> metricsOf(cluster).contains("piecewise_keys 1"));
+
+      logins.acl("SETUSER default off").succeeds();
+      try (Client stranger = cluster.connect(0)) {
+        assertThat(say(stranger, "PIECEWISE NODE")).contains("replicas").doesNotMatch(count);
+      }
+      assertThat(logins.asOperator(0, "PIECEWISE NODE")).matches(count);
+      assertThat(metricsOf(cluster)).contains("piecewise_replicas").doesNotContain("piecewise_keys");
+    }
+  }
+
+  private static String metricsOf(TestCluster cluster) {
+    try (var page = URI.create("http://" + cluster.http(0) + "/metrics").toURL().openStream()) {
+      return new String(page.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

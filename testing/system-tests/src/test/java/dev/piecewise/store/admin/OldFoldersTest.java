@@ -88,7 +88,18 @@ class OldFoldersTest {
   void aBackupIsRestored() throws Exception {
     OldFolder told = unpack(VERSION_1, "backed-up");
     Path restored = dir.resolve("restored");
-    Verb.run("restore", "--from", dir.resolve("cluster/backup"), "--dir", restored).succeeds();
+    Path backup = dir.resolve("cluster/backup");
+    // B266. It does not say whether clients had to log in.
+    Object[] found =
+        "node --found --cluster=new --shards=1 --member=127.0.0.1:1,127.0.0.1:2 --witness=none"
+            .split(" ", -1);
+    Verb.run(found, "--id=0", "--data", dir.resolve("data"), "--restore", backup)
+        .isRefused("--insecure");
+    Verb.run("restore", "--from", backup, "--dir", restored).isRefused("--insecure");
+    Path closed = dir.resolve("closed");
+    Verb.run("restore", "--from", backup, "--dir", closed, "--nodes=1", "--secure").succeeds();
+    assertThat(LocalCluster.in(new ClusterFolder(closed)).config().connectivity().secure()).isTrue();
+    Verb.run("restore", "--from", backup, "--dir", restored, "--insecure").succeeds();
     try (var cluster = TestCluster.resume(restored);
         Client client = cluster.connect(0)) {
       audit(client, told);

@@ -67,6 +67,14 @@ final class Metrics {
         Map.of(Labels.EMPTY, monitor.logSyncs()));
     monitor.sample().ifPresent(this::replicas);
     monitor.sample().map(NodeSample::report).ifPresent(this::resources);
+    monitor.sample().filter(_ -> node.isOpenToAll()).ifPresent(this::keys);
+  }
+
+  private void keys(NodeSample sample) {
+    gauge(
+        "piecewise_keys",
+        "Keys in the shards that the node leads.",
+        sample.report().replicas().stream().mapToLong(it -> it.keys()).sum());
   }
 
   private void commands(CommandStats stats) {
@@ -118,10 +126,6 @@ final class Metrics {
         "piecewise_votes_orphaned",
         "Undecided votes that only recover can decide.",
         shards.stream().mapToLong(it -> it.orphaned()).sum());
-    gauge(
-        "piecewise_keys",
-        "Keys in the shards that the node leads.",
-        shards.stream().mapToLong(it -> it.keys()).sum());
     gauge(
         "piecewise_permanent_ids",
         "Outcomes of undated ids in the shards that the node leads.",

@@ -223,7 +223,7 @@ final class AdminCommands implements AutoCloseable {
     // So that a node which reports that it has recovered refuses nobody for want of users.
     access.noteStatus(host);
     List<CompletableFuture<Optional<NodeReport.Replica>>> looks =
-        host.groups().stream().map(this::lookAt).toList();
+        host.groups().stream().map(group -> lookAt(group, namesKeys)).toList();
     var replicas = new TreeMap<Integer, NodeReport.Replica>();
     looks.forEach(look -> look.join().ifPresent(replica -> replicas.put(replica.shard(), replica)));
     // A replica that is only arriving is no part of what the node must recover.
@@ -271,7 +271,7 @@ final class AdminCommands implements AutoCloseable {
   }
 
   /** Asks a replica's three machines. Empty if it is just being created or retired. */
-  private CompletableFuture<Optional<NodeReport.Replica>> lookAt(int group) {
+  private CompletableFuture<Optional<NodeReport.Replica>> lookAt(int group, boolean countsKeys) {
     var address = Log.REPLICA.at(node.id(), ReplicaGroup.nameOf(group));
     var log = node.inspect(address, Replica.class, Replica::status);
     var table = node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status);
@@ -289,7 +289,7 @@ final class AdminCommands implements AutoCloseable {
                             votes.undecided(),
                             votes.orphaned(),
                             votes.permanentIds(),
-                            votes.keys()));
+                            countsKeys ? votes.keys() : 0));
     return CompletableFuture.allOf(log, table, duty)
         .thenApply(
             _ ->
