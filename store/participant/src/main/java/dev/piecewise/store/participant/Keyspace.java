@@ -149,8 +149,12 @@ final class Keyspace {
     ShardRow.KeyCount before = count;
     CachedRow row = rowCache.inUse(RowKeys.id(id));
     var known = Optional.ofNullable((ShardRow.OutcomeRecord) row.get());
-    // Each replica keeps the operator's list until it has led, so most marks are repeats.
-    boolean isNews = known.isEmpty() || !known.get().outcome().isUncertain();
+    // Each replica keeps the operator's list until it has led, so most marks are repeats. The
+    // id may have been forgotten since, and no resend could take effect then either.
+    boolean isNews =
+        known
+            .map(it -> !it.outcome().isUncertain())
+            .orElse(!voteEvaluator.hasExpired(TransactionIds.deadlineOf(id)));
     write(
         row,
         new ShardRow.OutcomeRecord(

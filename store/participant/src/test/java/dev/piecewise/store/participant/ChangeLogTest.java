@@ -8,6 +8,7 @@ import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.table.Table;
@@ -148,6 +149,19 @@ class ChangeLogTest {
 
       assertThat(readAfter(cursor)).isInstanceOf(answer);
     }
+  }
+
+  /** B354. A replica that leads for the first time marks the ids of a recovery long ago. */
+  @Test
+  void norDoesOneThatHasBeenForgottenSince() {
+    long deadline = 1_000;
+    recoverWith(Map.of(RowKeys.GENERATION, new ShardRow.Generation(9, deadline + 1)));
+    long cursor = backUp();
+    var order = new Reconciliation.MarkUncertain(List.of(TransactionIds.dated("t", deadline)));
+    store.simulation.contextOf(READER).send(Reconciliation.at(0, 0), order);
+    passTicks(1);
+
+    assertThat(readAfter(cursor)).isInstanceOf(Backup.FeedChanges.class);
   }
 
   @Test
