@@ -1,7 +1,5 @@
 package dev.piecewise.store.admin;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Collection;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.store.client.Client;
@@ -15,7 +13,9 @@ import dev.piecewise.store.server.node.OperatorToken;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 
 /** Client connections that may change the cluster. */

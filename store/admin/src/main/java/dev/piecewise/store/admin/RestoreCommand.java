@@ -1,6 +1,5 @@
 package dev.piecewise.store.admin;
 
-import picocli.CommandLine.Option;
 import dev.piecewise.store.contracts.backup.Backup;
 import dev.piecewise.store.server.backup.BackupFolder;
 import dev.piecewise.store.server.backup.BackupManifest;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -73,8 +73,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (isClosed) {
       spec.commandLine()
           .getOut()
-          .println(
-              "Clients must log in. A backup has no users: set them with acl.");
+          .println("Clients must log in. A backup has no users: set them with acl.");
     }
     return Exit.HELD;
   }

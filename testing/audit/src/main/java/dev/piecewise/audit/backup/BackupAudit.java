@@ -155,7 +155,14 @@ public final class BackupAudit implements AutoCloseable {
     var there = new Operator(operator.verbs(), List.of("--dir=" + dir), operator.recovery());
     String port = "--port=" + operator.verbs().freePort();
     Subcommands.Outcome restore =
-        there.run(List.of("restore", "--from=" + backup.folder(), "--nodes=1", "--shards=3", "--insecure", port));
+        there.run(
+            List.of(
+                "restore",
+                "--from=" + backup.folder(),
+                "--nodes=1",
+                "--shards=3",
+                "--insecure",
+                port));
     if (!restore.succeeded()) {
       return Optional.of("restore failed: " + restore.lastWords());
     }

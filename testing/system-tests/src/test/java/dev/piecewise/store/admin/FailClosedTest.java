@@ -1,15 +1,15 @@
 package dev.piecewise.store.admin;
 
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.net.URI;
 import static dev.piecewise.store.admin.Logins.say;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Client;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,7 +124,9 @@ class FailClosedTest {
         assertThat(say(stranger, "PIECEWISE NODE")).contains("replicas").doesNotMatch(count);
       }
       assertThat(logins.asOperator(0, "PIECEWISE NODE")).matches(count);
-      assertThat(metricsOf(cluster)).contains("piecewise_replicas").doesNotContain("piecewise_keys");
+      assertThat(metricsOf(cluster))
+          .contains("piecewise_replicas")
+          .doesNotContain("piecewise_keys");
     }
   }
 

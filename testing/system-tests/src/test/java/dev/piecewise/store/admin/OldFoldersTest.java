@@ -98,7 +98,8 @@ class OldFoldersTest {
     Verb.run("restore", "--from", backup, "--dir", restored).isRefused("--insecure");
     Path closed = dir.resolve("closed");
     Verb.run("restore", "--from", backup, "--dir", closed, "--nodes=1", "--secure").succeeds();
-    assertThat(LocalCluster.in(new ClusterFolder(closed)).config().connectivity().secure()).isTrue();
+    assertThat(LocalCluster.in(new ClusterFolder(closed)).config().connectivity().secure())
+        .isTrue();
     Verb.run("restore", "--from", backup, "--dir", restored, "--insecure").succeeds();
     try (var cluster = TestCluster.resume(restored);
         Client client = cluster.connect(0)) {

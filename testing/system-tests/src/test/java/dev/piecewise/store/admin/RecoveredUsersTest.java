@@ -1,17 +1,16 @@
 package dev.piecewise.store.admin;
 
-import dev.piecewise.store.server.node.NodeReport;
-import java.util.stream.Stream;
-import dev.piecewise.cli.Verb;
-import dev.piecewise.cli.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.server.generation.Generation;
+import dev.piecewise.store.server.node.NodeReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +32,9 @@ class RecoveredUsersTest {
       Thread.ofVirtual().start(recover);
       cluster.await("a generation has begun", _ -> haveAllLeftTheFirstGeneration());
       Files.move(cluster.witness(), dir.resolve("away"));
-      cluster.await("the directory leads", _ -> reports().anyMatch(it -> it.directory() != null && it.directory().serving()));
+      cluster.await(
+          "the directory leads",
+          _ -> reports().anyMatch(it -> it.directory() != null && it.directory().serving()));
       for (int tries = 0; tries < 4; tries++) {
         try (var operator = cluster.connectAsOperator(0)) {
           operator.call("ACL", "SETUSER", "cards", "off");
@@ -67,13 +68,15 @@ class RecoveredUsersTest {
   }
 
   private Stream<NodeReport> reports() {
-    return LocalCluster.in(new ClusterFolder(dir.resolve("c"))).survey().reports().values().stream();
+    return LocalCluster.in(new ClusterFolder(dir.resolve("c")))
+        .survey()
+        .reports()
+        .values()
+        .stream();
   }
 
   private boolean haveAllLeftTheFirstGeneration() {
-    return reports()
-            .filter(it -> !it.generation().current().equals(Generation.FIRST))
-            .count()
+    return reports().filter(it -> !it.generation().current().equals(Generation.FIRST)).count()
         == NODES.size();
   }
 

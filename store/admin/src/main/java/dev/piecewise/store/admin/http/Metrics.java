@@ -67,7 +67,7 @@ final class Metrics {
         Map.of(Labels.EMPTY, monitor.logSyncs()));
     monitor.sample().ifPresent(this::replicas);
     monitor.sample().map(NodeSample::report).ifPresent(this::resources);
-    monitor.sample().filter(_ -> node.isOpenToAll()).ifPresent(this::keys);
+    monitor.sample().filter(_ -> monitor.isOpenToAll()).ifPresent(this::keys);
   }
 
   private void keys(NodeSample sample) {

@@ -28,6 +28,7 @@ public final class Monitor implements NodeObserver {
 
   private volatile boolean stopped;
   private volatile BooleanSupplier lacksLease = () -> false;
+  private volatile BooleanSupplier isOpenToAll = () -> false;
   private volatile Readiness readiness = Readiness.STARTING;
   private volatile Optional<NodeSample> sample = Optional.empty();
 
@@ -110,6 +111,15 @@ public final class Monitor implements NodeObserver {
   /** The node is not ready while this holds. */
   public void watchLease(BooleanSupplier isLacking) {
     lacksLease = isLacking;
+  }
+
+  public void watchAccess(BooleanSupplier isOpen) {
+    isOpenToAll = isOpen;
+  }
+
+  /** Whether it is known that a client needs no login to read every key. */
+  public boolean isOpenToAll() {
+    return isOpenToAll.getAsBoolean();
   }
 
   /** Why requests are to be refused without being tried, if they are. */

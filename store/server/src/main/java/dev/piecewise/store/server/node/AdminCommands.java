@@ -81,6 +81,7 @@ final class AdminCommands implements AutoCloseable {
     this.access = access;
     this.version = version;
     this.monitor = monitor;
+    monitor.watchAccess(() -> access.control().knowsUsers() && !access.control().needsLogins());
     this.generations = generations;
     this.configSource = configSource;
     this.config = config.withConnectivity(Connectivity.PLAIN);
