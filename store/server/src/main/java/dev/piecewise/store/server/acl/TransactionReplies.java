@@ -4,8 +4,10 @@ import dev.piecewise.store.contracts.ops.Op;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Glob;
 import dev.piecewise.store.server.resp.RespReply;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,31 +29,36 @@ final class TransactionReplies {
     }
     // The record of an id names neither its keys nor its sender, so it may be about any key.
     boolean hidesIndex = users.hasBlindWriterOf(((Command.Status) command).id());
-    return Optional.of(reply -> withoutReceipt(hidesIndex ? withoutIndexFrom(0, reply) : reply));
+    return Optional.of(
+        reply -> withoutReceipt(hidesIndex ? withoutIndexIf(_ -> true, reply) : reply));
   }
 
   /**
    * If an op behind a credit to an unreadable key is false, its index would tell that the credit
-   * had held, though nothing was written.
+   * had held, though nothing was written. So would that of an earlier GET, since a receipt is too
+   * large only if every op has held.
    */
   private static Optional<UnaryOperator<RespReply>> editOf(List<Op> ops, Permissions user) {
-    int credit = -1;
+    var hidden = new BitSet();
+    boolean hasBlindCredit = false;
+    int fallible = 0;
     for (int index = 0; index < ops.size(); index++) {
       Op op = ops.get(index);
-      if (credit >= 0 && !(op instanceof Op.Set || op instanceof Op.Delete)) {
-        int first = credit;
-        return Optional.of(reply -> withoutIndexFrom(first, reply));
-      } else if (op instanceof Op.Add && !Glob.anyMatches(user.readable(), op.key())) {
-        credit = index;
+      hasBlindCredit |= op instanceof Op.Add && !Glob.anyMatches(user.readable(), op.key());
+      if (hasBlindCredit || op instanceof Op.Get) {
+        hidden.set(index);
+        fallible += op instanceof Op.Set || op instanceof Op.Delete ? 0 : 1;
       }
     }
-    return Optional.empty();
+    return hasBlindCredit && fallible > 1
+        ? Optional.of(reply -> withoutIndexIf(hidden::get, reply))
+        : Optional.empty();
   }
 
-  private static RespReply withoutIndexFrom(int first, RespReply reply) {
+  private static RespReply withoutIndexIf(IntPredicate isHidden, RespReply reply) {
     return reply instanceof RespReply.Status(String text)
             && text.startsWith(DECLINED)
-            && Integer.parseInt(text.substring(DECLINED.length())) >= first
+            && isHidden.test(Integer.parseInt(text.substring(DECLINED.length())))
         ? DECLINED_SOMEWHERE
         : reply;
   }
