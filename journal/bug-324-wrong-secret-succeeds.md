@@ -4,8 +4,8 @@
 
 **Cause.** They used the secret only to make a change.
 
-**Fix.** Both first prove it to a node, and so do `up` and `start` while nodes run. `start` had begun a node that no peer would talk to, and said that it answered. The nodes are asked all at once, so that a paused one costs no time.
+**Fix.** Both first prove it to a node, and so do `up` and `start` while nodes run. `start` had begun a node that no peer would talk to, and said that it answered. The nodes are asked all at once, and none that a signal has paused, so that a fault costs no time.
 
-**Cost.** `start` waits 5 s if every node that runs is paused.
+**Cost.** `start` waits 5 s if every node that runs hangs in another way.
 
 **Test.** `FailClosedTest.aWrongSecretIsRefusedThoughThereIsNothingToDo` and `noNodeIsStartedWithAnotherSecretThanItsPeers`.

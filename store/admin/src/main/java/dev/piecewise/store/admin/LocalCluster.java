@@ -116,13 +116,16 @@ public record LocalCluster(ClusterFolder folder, ClusterConfig config, Tenure te
   }
 
   void requireSecretOfRunningNodes() {
-    List<Integer> running = ids().stream().filter(id -> process(id).isPresent()).toList();
-    if (running.isEmpty()) {
+    if (isStopped()) {
       return;
     } else if (folder.givenSecret().isEmpty() && Files.notExists(folder.secretFile().path())) {
       throw new Exit(
           Exit.BAD_INPUT, "the cluster runs with a secret from elsewhere: give --secret-file.");
     }
+    List<Integer> running =
+        ids().stream()
+            .filter(id -> process(id).filter(it -> !NodeProcess.isPaused(it)).isPresent())
+            .toList();
     Operators.requireSecret(config, running, folder.secretFile().read());
   }
 

@@ -44,6 +44,16 @@ record NodeProcess(ClusterFolder folder, int id) {
     }
   }
 
+  /** Whether a signal has stopped it. False where there is no {@code /proc} to say so. */
+  static boolean isPaused(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "stat"))
+          .contains(") T ");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Every process of these nodes. A pid file may be missing, or name a later start that failed. */
   static List<ProcessHandle> allOf(ClusterFolder folder, List<Integer> ids) {
     Path[] folders = ids.stream().map(folder::data).toArray(Path[]::new);

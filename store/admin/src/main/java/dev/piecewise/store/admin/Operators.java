@@ -38,7 +38,7 @@ public final class Operators {
     requireSecret(cluster.config(), cluster.reports().keySet(), secret);
   }
 
-  /** Asks all at once, so that a node which is paused costs no time. */
+  /** Asks all at once, so that a node which hangs costs no time. */
   static void requireSecret(ClusterConfig config, Collection<Integer> nodes, ClusterSecret secret) {
     var verdict = new CompletableFuture<Optional<Exit>>();
     CompletableFuture<?>[] tries =
