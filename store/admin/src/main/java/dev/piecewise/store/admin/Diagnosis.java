@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  */
 public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reason, String cure) {
   static final String LEASE_CURE =
-      "Bring back the witness, or every node. Or, if `recover` has not been run on the nodes that"
-          + " are out of reach, run `resume`.";
+      "Bring back the witness, and every node. Or, if `recover` has not been run on the nodes that"
+          + " are out of reach, and no clone has replaced a node, run `resume`.";
 
   /** For a group that does not serve. Takes the condition of each member, by node. */
   static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {

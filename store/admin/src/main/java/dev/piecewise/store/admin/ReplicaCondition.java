@@ -26,7 +26,7 @@ public enum ReplicaCondition {
   OLD_LOG("on a log that lacks confirmed writes"),
   UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
   WAITING("restarted, with neither the directory nor a witness in reach that vouches for the disk"),
-  NO_LEASE("without a lease, since both the witness and a node are out of reach"),
+  NO_LEASE("without a lease, since no witness is in reach and a node is or was away"),
   RESTARTED("restarted, with no proof yet that the disk is current"),
   FENCED("fenced, because another process has run with the same id"),
   COPYING("copying the table"),

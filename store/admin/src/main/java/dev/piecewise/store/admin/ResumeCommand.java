@@ -20,7 +20,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Lets a cluster that has no witness in reach serve after a restart, or without some nodes.",
-      "It is your word that recover has not been run on nodes that are silent, and that no disk has"
+      "It is your word that recover has not been run on nodes that are silent, that no clone has"
+          + " replaced a node that runs, and that no disk has"
           + " gone back to a snapshot; if one may have, run recover"
           + " instead. First start every node that can be started. It holds only until a node"
           + " restarts."

@@ -81,7 +81,7 @@ public record WitnessStatus(
       return new WitnessStatus(
           folder,
           State.OUT_OF_REACH,
-          "For %s, a node is out of reach too, so clients get no answer there."
+          "For %s, a node is or was away too, so clients get no answer there."
               .formatted(Diagnosis.name(withoutLease)),
           Diagnosis.LEASE_CURE,
           former);

@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.server.generation.NodeLease;
+import dev.piecewise.store.server.generation.PeerStarts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,14 +58,7 @@ class LeaseTest {
       set(cluster, 3, "k", "old");
       MAJORITY.forEach(cluster::pause);
       cluster.kill(2);
-      String founding = LocalCluster.in(new ClusterFolder(dir)).config().founding().id();
-      for (int node : MAJORITY) {
-        String start = "%s-%08x-%016x-%016x-%016x-%016x-%016x.start";
-        Files.createFile(
-            cluster
-                .witness()
-                .resolve(start.formatted(founding, node, System.currentTimeMillis(), 7, 0, 0, 0)));
-      }
+      recordClones(cluster);
       Thread.sleep(NodeLease.VALIDITY);
       MAJORITY.forEach(cluster::resume);
 
@@ -97,6 +92,75 @@ class LeaseTest {
       assertThat(cluster.run("resume").succeeds().out()).contains("Resumed nodes 0 and 1");
       set(cluster, 0, "k", "new");
       assertHolds(cluster, 1, "k", "new");
+    }
+  }
+
+  /** B368. Nothing but the witness could tell these nodes whether clones have run meanwhile. */
+  @Test
+  void nodesThatWakeWithoutTheShareWaitForItOrForResume() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      set(cluster, 0, "k", "old");
+      pauseWhileTheShareGoes(cluster);
+      assertNeverAnswers(cluster.connect(2), "k");
+      Scenes.mount(cluster.witness());
+      assertHolds(cluster, 0, "k", "old");
+      assertHolds(cluster, 1, "k", "old");
+
+      pauseWhileTheShareGoes(cluster);
+      Status status =
+          cluster.await(
+              "status names them",
+              it -> String.valueOf(it.witness().reason()).contains("nodes 0 and 1, a node is"));
+      assertThat(status.witness().cure()).contains("`resume`").doesNotContain("loss");
+      cluster.run("resume").succeeds();
+      assertHolds(cluster, 0, "k", "old");
+    }
+  }
+
+  /** The rest of B237. The originals were never paused, and only node 2 has seen the clones. */
+  @Test
+  void aPeerTellsOriginalsWithoutTheShareThatTheyWereReplaced() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      set(cluster, 0, "k", "old");
+      cluster.kill(2);
+      Scenes.unmount(cluster.witness());
+      var seen = new PeerStarts(cluster.data(2));
+      MAJORITY.forEach(node -> seen.note(new DiskMark(node, System.currentTimeMillis(), 7, 0), 0));
+      seen.store();
+      cluster.start(2);
+
+      for (int node : MAJORITY) {
+        cluster.await("it is told", _ -> cluster.log(node).contains("it was not replaced"));
+      }
+      assertNeverAnswers(cluster.connect(0), "k");
+      assertNeverAnswers(cluster.connect(2), "k");
+    }
+  }
+
+  @Test
+  void aNodeStoresTheStartsThatItSeesInTheWitness() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1)) {
+      long before = System.currentTimeMillis();
+      recordClones(cluster);
+      cluster.await("it has", _ -> new PeerStarts(cluster.data(2)).serialOf(1, 0) >= before);
+    }
+  }
+
+  private static void pauseWhileTheShareGoes(TestCluster cluster) throws Exception {
+    MAJORITY.forEach(cluster::pause);
+    Scenes.unmount(cluster.witness());
+    Thread.sleep(NodeLease.VALIDITY.plusSeconds(1));
+    MAJORITY.forEach(cluster::resume);
+  }
+
+  private void recordClones(TestCluster cluster) throws Exception {
+    String founding = LocalCluster.in(new ClusterFolder(dir)).config().founding().id();
+    for (int node : MAJORITY) {
+      String start = "%s-%08x-%016x-%016x-%016x-%016x-%016x.start";
+      Files.createFile(
+          cluster
+              .witness()
+              .resolve(start.formatted(founding, node, System.currentTimeMillis(), 7, 0, 0, 0)));
     }
   }
 }

@@ -16,13 +16,15 @@ import java.util.TreeMap;
  * @param standing what the sender's topology has under the receiver's id
  * @param receiverAddress where it has that member, or 0
  * @param described the sender's description, until its topology has the sender at {@code address}
+ * @param receiverSerial that of the receiver's latest start, by {@link PeerStarts}. 0 is not sent
  */
 record Credentials(
     GenerationState state,
     int address,
     Standing standing,
     int receiverAddress,
-    Map<Integer, Integer> described) {
+    Map<Integer, Integer> described,
+    long receiverSerial) {
   enum Standing {
     NO_TOPOLOGY,
     MEMBER,
@@ -36,6 +38,9 @@ record Credentials(
     out.putInt(address).put((byte) standing.ordinal()).putInt(receiverAddress);
     out.put((byte) described.size());
     described.forEach((id, hash) -> out.putInt(id).putInt(hash));
+    if (receiverSerial != 0) {
+      out.putLong(receiverSerial);
+    }
     return Bytes.wrap(Arrays.copyOf(out.array(), out.position()));
   }
 
@@ -52,9 +57,11 @@ record Credentials(
       for (int left = GenerationCodec.countIn(in, PeerAddresses.MOST_NODES); left > 0; left--) {
         described.put(in.getInt(), in.getInt());
       }
+      long serial = in.hasRemaining() ? in.getLong() : 0;
       return in.hasRemaining()
           ? Optional.empty()
-          : Optional.of(new Credentials(state, address, standing, receiverAddress, described));
+          : Optional.of(
+              new Credentials(state, address, standing, receiverAddress, described, serial));
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       return Optional.empty();
     }

@@ -57,6 +57,9 @@ public record GenerationAdmin(
       if (isPending(id)) {
         generation.learn(id);
       }
+      if (generation.state().current().id() == id) {
+        lease.fence().vouchFor();
+      }
     } else if (!step.equals("STATE")) {
       throw new IllegalArgumentException(
           "GENERATION takes STATE, WITNESS, PREPARE, RECORD or ENTER");
@@ -67,8 +70,8 @@ public record GenerationAdmin(
   /** A new generation has no record until its directory serves, and a survivor may restart. */
   private void carryMarkInto(long id) {
     if (!isPending(id)
-        || lease.isReplaced()
-        || lease.ownMark().isEmpty()
+        || lease.fence().isReplaced()
+        || lease.fence().ownMark().isEmpty()
         || poller.location().equals(Witness.NONE)) {
       return;
     }
@@ -76,7 +79,7 @@ public record GenerationAdmin(
       var _ =
           on(
               poller.location(),
-              it -> it.carry(lease.ownMark().orElseThrow(), generation.ofWitness(), id));
+              it -> it.carry(lease.fence().ownMark().orElseThrow(), generation.ofWitness(), id));
     } catch (IllegalArgumentException _) {
       // The witness may be what is lost. After a restart, this disk is then taken for an old one.
     }

@@ -41,9 +41,6 @@ public final class LeaseRenewer implements AutoCloseable {
   private boolean hasTriedOnce;
   private String loggedObstacle = "";
 
-  /** Whether the node has had no lease since it was last paused. */
-  private volatile boolean mayHaveBeenReplaced;
-
   /** Tries the witness before it returns, but no peer. */
   public LeaseRenewer(
       NodeLease lease, WitnessPoller poller, Peers peers, LongSupplier uptimeMillis) {
@@ -65,16 +62,12 @@ public final class LeaseRenewer implements AutoCloseable {
     return uptimeMillis.getAsLong() - triedAtMillis < NodeLease.VALIDITY.toMillis();
   }
 
-  /** Whether the node has run without a pause since it last had a lease, or since its start. */
-  public boolean hasKeptRunning() {
-    return hasTriedLately() && !mayHaveBeenReplaced;
-  }
-
   private void run() {
     try {
       while (true) {
-        if (uptimeMillis.getAsLong() - triedAtMillis >= PERIOD.toMillis()) {
-          renew();
+        long nowMillis = lease.fence().tick();
+        if (nowMillis - triedAtMillis >= PERIOD.toMillis()) {
+          renew(nowMillis);
         }
         Thread.sleep(NAP);
       }
@@ -83,18 +76,11 @@ public final class LeaseRenewer implements AutoCloseable {
     }
   }
 
-  private void renew() {
-    boolean wasInDoubt = mayHaveBeenReplaced;
-    long beganMillis = uptimeMillis.getAsLong();
-    if (poller.location().equals(Witness.NONE) && !hasTriedLately()) {
-      // Only a survivor can tell this node of a recovery during its pause.
-      awaitAll(peers.ids().get().stream().map(peers.roundTrip()::apply));
-    }
+  private void renew(long beganMillis) {
     if (!askWitness(beganMillis)) {
       askPeers();
     }
     boolean wasPaused = hasTriedOnce && !hasTriedLately();
-    mayHaveBeenReplaced = !lease.isHeld() && (wasPaused || wasInDoubt);
     hasTriedOnce = true;
     long sinceMillis = uptimeMillis.getAsLong() - triedAtMillis;
     triedAtMillis = beganMillis;
@@ -106,8 +92,12 @@ public final class LeaseRenewer implements AutoCloseable {
 
   private void logChange() {
     String obstacle = "";
-    if (lease.isReplaced()) {
+    if (lease.fence().isReplaced()) {
       obstacle = "another process has started with its id";
+    } else if (lease.awaitsProof()) {
+      obstacle =
+          "it was paused or a peer knows a later start, and no witness shows that it was not"
+              + " replaced";
     } else if (!lease.awaited().isEmpty()) {
       obstacle = "it reaches neither the witness nor nodes " + lease.awaited();
     }
@@ -127,9 +117,9 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void askPeers() {
-    long beganMillis = uptimeMillis.getAsLong();
+    long beganMillis = lease.fence().tick();
     List<Integer> ids = peers.ids().get();
-    lease.onPeersAsked(ids, beganMillis);
+    lease.onPeersAsked(ids, !poller.location().equals(Witness.NONE), beganMillis);
     awaitAll(
         ids.stream()
             .map(

@@ -58,13 +58,14 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
             .collect(Collectors.toMap(ClusterMember::id, member -> member.addresses().peer())));
   }
 
-  Credentials credentialsFor(int peer, GenerationState state) {
+  Credentials credentialsFor(int peer, GenerationState state, long peerSerial) {
     return new Credentials(
         state,
         ownAddress(),
         standingOf(peer),
         addressOf(peer).map(String::hashCode).orElse(0),
-        isAtHome() ? Map.of() : addresses().described());
+        isAtHome() ? Map.of() : addresses().described(),
+        peerSerial);
   }
 
   /** Whether a peer is of a copy of this cluster, which runs at other addresses. */

@@ -38,6 +38,14 @@ public final class NodeGeneration implements Admission {
     void unknown(String reason);
 
     void failed(UncheckedIOException failure);
+
+    /** The serial of that peer's latest start, or 0 to tell it of none. */
+    default long startOf(int peer) {
+      return 0;
+    }
+
+    /** A peer knows a start of this node with that serial. None of its messages has passed yet. */
+    default void startReported(long serial) {}
   }
 
   private final GenerationFile file;
@@ -147,7 +155,9 @@ public final class NodeGeneration implements Admission {
 
   @Override
   public Bytes credentialsFor(int peer) {
-    return membership.credentialsFor(peer, state).encode();
+    return membership
+        .credentialsFor(peer, state, listener == null ? 0 : listener.startOf(peer))
+        .encode();
   }
 
   @Override
@@ -167,6 +177,9 @@ public final class NodeGeneration implements Admission {
     }
     GenerationState own = state;
     if (own.admits(theirs.state())) {
+      if (listener != null) {
+        listener.startReported(theirs.receiverSerial());
+      }
       return new Admitted();
     }
     return new Refused(

@@ -1,10 +1,9 @@
 package dev.piecewise.store.server.generation;
 
-import dev.piecewise.store.contracts.placement.DiskMark;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,7 +14,10 @@ import java.util.stream.Stream;
  * A node's right to answer. It lasts for {@link #VALIDITY} from a moment at which no recovery can
  * have given the node up. There are two proofs of that: a recovery writes its generation to the
  * witness, and its survivors then refuse the other nodes. So the node either reads the witness, or
- * has a round trip with every peer that could be a survivor.
+ * has a round trip with every peer that could be a survivor. A cluster without a witness must
+ * outlive the loss of nodes too, so there half of the peers are enough.
+ *
+ * <p>Only a process that its {@link ProcessFence} leaves clear holds the lease.
  *
  * <p>Each proof counts from before it was asked for, so a pause makes it older, never younger. Any
  * thread may call this.
@@ -28,6 +30,7 @@ public final class NodeLease {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final LongSupplier uptimeMillis;
+  private final ProcessFence fence;
 
   /** By peer, when the last question that it has answered was asked. */
   private final Map<Integer, Long> answeredMillis = new TreeMap<>();
@@ -36,47 +39,25 @@ public final class NodeLease {
   private final Set<Integer> excused = new TreeSet<>();
 
   private List<Integer> peers = List.of();
+  private boolean hasWitness = true;
 
   /** When the peers were last asked. */
   private long askedMillis = NEVER;
 
-  private volatile Optional<DiskMark> ownMark = Optional.empty();
-
-  private volatile long latestGeneration;
-  private long latestSerial;
-  private final Map<Integer, Long> peerSerials = new TreeMap<>();
-
-  /** Whether another node has started since this one last had a lease. */
-  private volatile boolean hasMissedAStart;
-
-  private volatile boolean isReplaced;
   private volatile long renewedMillis = NEVER;
 
   public NodeLease(LongSupplier uptimeMillis) {
     this.uptimeMillis = uptimeMillis;
+    fence = new ProcessFence(uptimeMillis);
+  }
+
+  public ProcessFence fence() {
+    return fence;
   }
 
   /** Takes no lock. */
   public boolean isHeld() {
-    return isRecent(renewedMillis) && !isReplaced;
-  }
-
-  /** Whether another process has started with this node's id since this one did. */
-  public boolean isReplaced() {
-    return isReplaced;
-  }
-
-  /** Only starts of the node's present generation count: a recovery has chosen this process. */
-  public boolean mayBeOneOfSeveralReplaced(long generation) {
-    return isReplaced && hasMissedAStart && generation == latestGeneration;
-  }
-
-  /** The witness has this mark of another node. */
-  public synchronized void onPeerOnRecord(DiskMark mark) {
-    if (mark.serial() > peerSerials.getOrDefault(mark.node(), 0L)) {
-      peerSerials.put(mark.node(), mark.serial());
-      hasMissedAStart = true;
-    }
+    return isRecent(renewedMillis) && fence.isClear();
   }
 
   /** The peers for lack of which it has run out. */
@@ -84,50 +65,36 @@ public final class NodeLease {
     return isRecent(renewedMillis) ? List.of() : silent();
   }
 
-  /** Takes an operator's word that no peer which is silent now has survived a recovery. */
-  public synchronized void excuseTheSilent() {
-    excused.addAll(silent());
-    renewByPeers();
-  }
-
-  /** This process is about to put a mark on record. */
-  public synchronized void onOwnMark(DiskMark mark) {
-    ownMark = Optional.of(mark);
-    isReplaced = latestSerial > mark.serial();
-  }
-
-  /** The last of those. There is none until the node's disk and topology have been confirmed. */
-  Optional<DiskMark> ownMark() {
-    return ownMark;
+  /** Whether the process is in doubt, and the last try of the witness has failed. */
+  public synchronized boolean awaitsProof() {
+    return askedMillis != NEVER && fence.isInDoubt();
   }
 
   /**
-   * The witness has a start of this node with that serial. A later generation voids it: that may be
-   * a recovered copy's, whose original runs on.
+   * Takes an operator's word that no peer which is silent now has survived a recovery, and that no
+   * clone has replaced this process.
    */
-  public synchronized void onStartOnRecord(long generation, long serial) {
-    if (generation < latestGeneration) {
-      return;
+  public synchronized void resume() {
+    excused.addAll(awaited());
+    if (awaitsProof()) {
+      fence.vouchFor();
     }
-    latestSerial = generation > latestGeneration ? serial : Math.max(latestSerial, serial);
-    latestGeneration = generation;
-    isReplaced = ownMark.isPresent() && latestSerial > ownMark.get().serial();
+    renewByPeers();
   }
 
   /** The node has acted on all that a read of the present witness has shown. */
   public synchronized void onWitnessRead(long beganMillis) {
+    fence.onConfirmed(beganMillis);
     excused.clear();
-    if (!isReplaced) {
-      hasMissedAStart = false;
-    }
     peers = List.of();
     askedMillis = NEVER;
     renewedMillis = Math.max(renewedMillis, beganMillis);
   }
 
   /** These are all the peers that could survive a recovery. */
-  public synchronized void onPeersAsked(List<Integer> all, long beganMillis) {
+  public synchronized void onPeersAsked(List<Integer> all, boolean isWitnessed, long beganMillis) {
     peers = List.copyOf(all);
+    hasWitness = isWitnessed;
     askedMillis = beganMillis;
     renewByPeers();
   }
@@ -139,8 +106,15 @@ public final class NodeLease {
   }
 
   private synchronized void renewByPeers() {
-    long oldest = needed().mapToLong(this::answeredAt).reduce(askedMillis, Math::min);
-    renewedMillis = Math.max(renewedMillis, oldest);
+    List<Long> latestFirst =
+        needed().map(this::answeredAt).sorted(Comparator.reverseOrder()).toList();
+    int enough = hasWitness ? latestFirst.size() : Math.ceilDiv(latestFirst.size(), 2);
+    if (!hasWitness) {
+      // No clone counts there without an operator, so only a recovery can have been missed.
+      fence.onConfirmed(latestFirst.stream().reduce(askedMillis, Math::min));
+    }
+    renewedMillis =
+        Math.max(renewedMillis, latestFirst.stream().limit(enough).reduce(askedMillis, Math::min));
   }
 
   private List<Integer> silent() {

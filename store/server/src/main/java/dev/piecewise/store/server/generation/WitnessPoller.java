@@ -60,7 +60,7 @@ public final class WitnessPoller {
   }
 
   /**
-   * Completes once the present witness has been read, and at once if the cluster has none.
+   * Completes once the present witness has been read. It fails if the cluster has none.
    *
    * @param wasAway whether the node may have missed something, so that a listing is not enough
    */
@@ -71,13 +71,17 @@ public final class WitnessPoller {
   /** A node that has been away may know only a former witness. */
   private CompletableFuture<Void> read(String witness, boolean wasAway, int hops) {
     if (witness.equals(Witness.NONE)) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.failedFuture(new IOException("the cluster has no witness"));
     } else if (hops < 0) {
       return CompletableFuture.failedFuture(new IOException("no successor is the present witness"));
     }
     return access
         .submit(witness, folder -> sight(witness, folder, wasAway))
-        .thenCompose(seen -> read(seen.successor().orElse(Witness.NONE), wasAway, hops - 1));
+        .thenCompose(
+            seen ->
+                seen.successor()
+                    .map(next -> read(next, wasAway, hops - 1))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
 
   /**
@@ -97,13 +101,12 @@ public final class WitnessPoller {
     Optional<WitnessRecord> record = opens ? forwarding.recordIn(folder) : Optional.empty();
     record.ifPresent(it -> it.marks().forEach(mark -> onMark.accept(mark, name.generation())));
     if (wasAway && record.isPresent()) {
-      // A removed node's marks are dropped, so its removal stands for a start that none can follow.
       record.get().topology().members().stream()
           .filter(member -> member.role() == ClusterMember.Role.REMOVED)
           .forEach(
               member ->
                   onMark.accept(
-                      new DiskMark(member.id(), Long.MAX_VALUE, 0, 0), name.generation()));
+                      new DiskMark(member.id(), PeerStarts.REMOVED, 0, 0), name.generation()));
     }
     var now = new Sighting(name, opens, record.flatMap(it -> it.successorOf(witness)));
     sightings.put(witness, now);

@@ -27,8 +27,9 @@ public record DiskReport(
    *
    * @param awaited the peers that are silent, while the witness is out of reach too
    * @param replaced whether another process has started with its id
+   * @param inDoubt whether one may have, and no witness is in reach that could tell
    */
-  public record Lease(List<Integer> awaited, boolean replaced) {}
+  public record Lease(List<Integer> awaited, boolean replaced, boolean inDoubt) {}
 
   /** Stands for the report of a node from before there were witnesses. */
   public static final DiskReport UNWITNESSED =
@@ -36,7 +37,7 @@ public record DiskReport(
 
   public DiskReport {
     formerWitnesses = List.copyOf(Objects.requireNonNullElse(formerWitnesses, List.of()));
-    lease = Objects.requireNonNullElse(lease, new Lease(List.of(), false));
+    lease = Objects.requireNonNullElse(lease, new Lease(List.of(), false, false));
   }
 
   /** That of a node which has its lease. */
@@ -51,7 +52,7 @@ public record DiskReport(
 
   /** Whether it answers no client until the witness or its peers return, or {@code resume}. */
   public boolean awaitsLease() {
-    return !lease.awaited().isEmpty();
+    return !lease.awaited().isEmpty() || lease.inDoubt();
   }
 
   /** Whether only the directory, a witness that returns, or {@code resume} can end its wait. */

@@ -14,6 +14,8 @@ import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.LeaseRenewer;
 import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.generation.NodeLease;
+import dev.piecewise.store.server.generation.PeerStarts;
+import dev.piecewise.store.server.generation.ProcessFence;
 import dev.piecewise.store.server.generation.WitnessPoller;
 import dev.piecewise.store.server.version.NodeVersion;
 import dev.piecewise.store.server.version.VersionAdmission;
@@ -23,6 +25,7 @@ import dev.piecewise.store.server.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
@@ -30,6 +33,12 @@ final class GenerationWiring implements AutoCloseable {
   private final Path folder;
   private final NodeGeneration generation;
   private final NodeLease lease = new NodeLease(Uptime.SYSTEM);
+  private final ProcessFence fence = lease.fence();
+  private final PeerStarts peerStarts;
+  private final NodeVersion version;
+
+  /** Whether the node knows neither a topology nor a witness, and so has nothing to answer from. */
+  private volatile boolean isEmpty;
 
   /** Null until the node serves. */
   private WitnessPoller poller;
@@ -37,8 +46,12 @@ final class GenerationWiring implements AutoCloseable {
   private LeaseRenewer renewer;
   private WitnessForwarding forwarding;
 
-  GenerationWiring(ClusterConfig config, int id, Path folder) throws IOException {
+  GenerationWiring(ClusterConfig config, int id, Path folder, NodeVersion version)
+      throws IOException {
     this.folder = folder;
+    this.version = version;
+    peerStarts = new PeerStarts(folder);
+    isEmpty = !WitnessLocation.isStoredIn(folder);
     generation = new NodeGeneration(folder, Node.hasStores(folder), id, config.peerAddresses());
   }
 
@@ -63,12 +76,15 @@ final class GenerationWiring implements AutoCloseable {
             generation::learn,
             (mark, itsGeneration) -> {
               if (mark.node() == node.id()) {
-                lease.onStartOnRecord(itsGeneration, mark.serial());
-              } else {
-                lease.onPeerOnRecord(mark);
+                fence.onStartOnRecord(itsGeneration, mark.serial());
+              } else if (peerStarts.note(mark, itsGeneration)) {
+                fence.onPeerStarted();
+                var _ = node.reviewPeers();
               }
             });
-    var peers = new LeaseRenewer.Peers(generation::possibleSurvivors, node::roundTrip);
+    var peers =
+        new LeaseRenewer.Peers(
+            () -> isEmpty ? List.of() : generation.possibleSurvivors(), node::roundTrip);
     renewer = new LeaseRenewer(lease, poller, peers, Uptime.SYSTEM);
     node.restrict(this::mayExchange);
     generation.listen(
@@ -97,6 +113,18 @@ final class GenerationWiring implements AutoCloseable {
           public void failed(UncheckedIOException failure) {
             onFailure.accept(failure);
           }
+
+          @Override
+          public long startOf(int peer) {
+            return version.report().cluster() < PeerStarts.VERSION
+                ? 0
+                : peerStarts.serialOf(peer, generation.state().current().id());
+          }
+
+          @Override
+          public void startReported(long serial) {
+            fence.onStartReported(serial);
+          }
         });
   }
 
@@ -112,6 +140,11 @@ final class GenerationWiring implements AutoCloseable {
   void noteTopology(Topology topology) {
     generation.noteTopology(topology);
     topology.settings().ifPresent(settings -> poller.moveTo(settings.witness()));
+    isEmpty = false;
+  }
+
+  void storePeerStarts() throws IOException {
+    peerStarts.store();
   }
 
   /** False for the moment that the node needs to learn whether it has a lease, or to stop. */
@@ -126,20 +159,14 @@ final class GenerationWiring implements AutoCloseable {
   }
 
   /**
-   * Another node's lease shows that there has been no recovery, but not that this process is still
-   * its node's. Only one that has stood still can have a clone whose disk is not known to be old.
+   * Peers need no lease of this node's. Their own shows that there has been no recovery, though not
+   * that this process is still its node's.
    */
-  private boolean mayAnswerPeers() {
-    return holdsLease() || (renewer.hasKeptRunning() && !lease.isReplaced());
-  }
-
   private boolean mayExchange(Interface<?> face) {
     if (face.equals(Raft.PEER)) {
-      // A log fences one replaced process. Two could elect each other, and overwrite the third.
-      return renewer.hasTriedLately()
-          && !lease.mayBeOneOfSeveralReplaced(generation.state().current().id());
+      return fence.mayReplicate(generation.state().current().id());
     }
-    return !(face.equals(Shard.REPLICA) || face.equals(Shard.CLIENT)) || mayAnswerPeers();
+    return !(face.equals(Shard.REPLICA) || face.equals(Shard.CLIENT)) || fence.isClear();
   }
 
   GenerationAdmin admin(WitnessAccess access) {

@@ -125,6 +125,7 @@ public final class NodeSupervisor {
         announced = true;
       }
       node.noteWitness();
+      node.notePeerStarts();
     } catch (IOException _) {
       // The node will meet the same trouble, and the next look tries again.
     }

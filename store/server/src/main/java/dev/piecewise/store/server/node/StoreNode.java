@@ -102,7 +102,7 @@ public final class StoreNode implements AutoCloseable {
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
     try {
       this.version = new NodeVersion(Release.THIS, this.folder, Node.hasStores(this.folder));
-      this.generations = new GenerationWiring(config, id, this.folder);
+      this.generations = new GenerationWiring(config, id, this.folder, version);
     } catch (IOException failure) {
       throw cannotUse(folder, failure);
     }
@@ -140,7 +140,7 @@ public final class StoreNode implements AutoCloseable {
         witnessAccess,
         codec,
         generations.generation()::ofWitness,
-        generations.lease()::onOwnMark,
+        generations.lease().fence()::onOwnMark,
         node::send);
   }
 
@@ -441,6 +441,10 @@ public final class StoreNode implements AutoCloseable {
       WitnessLocation.store(folder, named.get());
       storedWitness = named.get();
     }
+  }
+
+  void notePeerStarts() throws IOException {
+    generations.storePeerStarts();
   }
 
   private boolean sharesEveryGroup() {

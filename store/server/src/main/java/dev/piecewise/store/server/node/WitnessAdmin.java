@@ -90,7 +90,7 @@ public final class WitnessAdmin {
         agent.witnessProblem().or(() -> directoryProblem).orElse(null),
         agent.chart().formerWitnesses().stream().map(access::describe).toList(),
         agent.unrecorded(),
-        new DiskReport.Lease(lease.awaited(), lease.isReplaced()));
+        new DiskReport.Lease(lease.awaited(), lease.fence().isReplaced(), lease.awaitsProof()));
   }
 
   /**
@@ -137,8 +137,11 @@ public final class WitnessAdmin {
               }
               if (!lease.awaited().isEmpty()) {
                 log.warn("An operator says that nodes {} are down.", lease.awaited());
-                lease.excuseTheSilent();
               }
+              if (lease.awaitsProof()) {
+                log.warn("An operator says that no clone has replaced this process.");
+              }
+              lease.resume();
               return Outcome.DONE;
             });
   }

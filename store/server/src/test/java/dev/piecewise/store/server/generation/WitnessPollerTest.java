@@ -40,6 +40,7 @@ class WitnessPollerTest {
   @TempDir Path data;
   private final AtomicLong uptime = new AtomicLong();
   private final AtomicLong read = new AtomicLong(-1);
+  private final AtomicLong tries = new AtomicLong();
   private WitnessFolder witness;
   private WitnessAccess access;
   private WitnessPoller poller;
@@ -61,10 +62,13 @@ class WitnessPollerTest {
             FORWARDING,
             "witness",
             read::set,
-            (mark, generation) -> lease.onStartOnRecord(generation, mark.serial()));
+            (mark, generation) -> lease.fence().onStartOnRecord(generation, mark.serial()));
     var peers =
         new LeaseRenewer.Peers(
-            () -> List.of(1, 2),
+            () -> {
+              tries.incrementAndGet();
+              return List.of(1, 2);
+            },
             peer ->
                 silent.contains(peer)
                     ? new CompletableFuture<>()
@@ -115,10 +119,8 @@ class WitnessPollerTest {
     var _ = access.submit("witness", _ -> release.join());
     try (var renewer = renewer(uptime::get)) {
       renewer.start();
-      for (int pause = 0; pause < 20; pause++) {
-        pause();
-        await(renewer::hasTriedLately);
-        assertThat(lease.isHeld()).isTrue();
+      for (int leases = 0; leases < 7; leases++) {
+        assertThat(isHeldAfterRunningOn()).isTrue();
       }
       assertThat(read).hasValue(-1);
     } finally {
@@ -137,12 +139,12 @@ class WitnessPollerTest {
       assertThat(lease.isHeld()).isFalse();
       assertThat(lease.awaited()).containsExactly(2);
 
-      lease.excuseTheSilent();
-      assertThat(isHeldAfterAPause(renewer)).isTrue();
+      lease.resume();
+      assertThat(isHeldAfterRunningOn()).isTrue();
       silent.clear();
-      assertThat(isHeldAfterAPause(renewer)).isTrue();
+      assertThat(isHeldAfterRunningOn()).isTrue();
       silent.add(2);
-      assertThat(isHeldAfterAPause(renewer)).isFalse();
+      assertThat(isHeldAfterRunningOn()).isFalse();
     }
   }
 
@@ -150,15 +152,15 @@ class WitnessPollerTest {
   @Test
   void aLaterStartOfItsIdEndsTheLeaseUntilTheNodeHasTakenTheRecordBack() throws Exception {
     try (var renewer = renewer(uptime::get)) {
-      lease.onOwnMark(new DiskMark(0, 1, 11, 0));
+      lease.fence().onOwnMark(new DiskMark(0, 1, 11, 0));
       var record = new WitnessRecord(1, Topology.NONE, List.of(new DiskMark(0, 2, 22, 0)));
       witness.write(0, 1, Bytes.wrap(CODEC.encode(record)));
       pause();
       renewer.start();
-      await(lease::isReplaced);
+      await(lease.fence()::isReplaced);
       assertThat(isHeldAfterAPause(renewer)).isFalse();
 
-      lease.onOwnMark(new DiskMark(0, 3, 11, 1));
+      lease.fence().onOwnMark(new DiskMark(0, 3, 11, 1));
       assertThat(lease.isHeld()).isTrue();
     }
   }
@@ -167,7 +169,7 @@ class WitnessPollerTest {
   @Test
   void soDoesTheRemovalOfItsIdDuringAPause() throws Exception {
     try (var renewer = renewer(uptime::get)) {
-      lease.onOwnMark(new DiskMark(0, 1, 11, 0));
+      lease.fence().onOwnMark(new DiskMark(0, 1, 11, 0));
       var removed =
           new ClusterMember(
               0, 1, new ClusterMember.Addresses("a:1", "a:2"), ClusterMember.Role.REMOVED);
@@ -175,7 +177,7 @@ class WitnessPollerTest {
       witness.write(0, 1, Bytes.wrap(CODEC.encode(record)));
       pause();
       renewer.start();
-      await(lease::isReplaced);
+      await(lease.fence()::isReplaced);
       assertThat(isHeldAfterAPause(renewer)).isFalse();
     }
   }
@@ -197,6 +199,16 @@ class WitnessPollerTest {
   private boolean isHeldAfterAPause(LeaseRenewer renewer) throws InterruptedException {
     pause();
     await(renewer::hasTriedLately);
+    return lease.isHeld();
+  }
+
+  /** For as long as a lease lasts, with the witness out of reach and no pause. */
+  private boolean isHeldAfterRunningOn() throws InterruptedException {
+    for (long second = 0; second < NodeLease.VALIDITY.toSeconds(); second++) {
+      long before = tries.get();
+      uptime.addAndGet(1_000);
+      await(() -> tries.get() > before);
+    }
     return lease.isHeld();
   }
 

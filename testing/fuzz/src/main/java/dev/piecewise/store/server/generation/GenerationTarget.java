@@ -32,7 +32,8 @@ public final class GenerationTarget implements Target {
             .prepare(0, 0, first)
             .learn(first)
             .prepare(first, first, Generation.idAfter(first, 9));
-    var credentials = new Credentials(state, 1, Credentials.Standing.MEMBER, 2, Map.of(0, 1, 1, 2));
+    var credentials =
+        new Credentials(state, 1, Credentials.Standing.MEMBER, 2, Map.of(0, 1, 1, 2), 3);
     return List.of(credentials.encode().unwrap(), GenerationFile.encode(state));
   }
 }
