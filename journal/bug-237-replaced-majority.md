@@ -18,7 +18,11 @@ An independent test of that fix then showed [B339](bug-339-originals-take-the-sh
 
 **Cost.** After a reboot without an orderly stop, an election from disks comes about 5 s later. It needs the witness even if the directory serves, or else `resume`.
 
-**What is left.** By reading, and not shown: originals that never reach the witness, yet reach every other node at the addresses that their clones have.
-A copy of a machine's memory has the same start as its original, and nothing tells the two apart.
+**The rest.** Originals that reached their peers, but not the witness, kept a lease. That is cured with [B368](bug-368-originals-wake-before-the-share.md).
+
+**What cannot be fixed.** In each pair, the originals get the same bytes at the same times.
+
+- Every node loses the share and runs on without a pause, while clones that have the share serve elsewhere. Or only the share is out. To stop in the first, an outage of the share alone must stop every commit.
+- A machine's memory is copied, and both copies run. Or it is not copied. Both have the same start, so only a write to the share in each commit could choose one.
 
 **Tests.** `LeaseTest.aMajorityThatHasBeenReplacedAnswersNothingEvenThroughAnotherNode`, the cases marked B237 in `RestartCheckTest`, `WitnessWriterTest` and `WitnessPollerTest`, and the check `placement.old-disks.stale-record`.

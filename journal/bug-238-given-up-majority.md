@@ -17,12 +17,15 @@
 
 **Cost.** If the share and a node that may hold replicas are out together, no node answers until one returns, or `resume` or `witness FOLDER` is run. That includes a restart during the share's outage. While the share is out, each node pings every other once a second.
 
+**Without a witness** there were no leases at first, so any given-up majority of a shard served on. Now a lease there takes a round trip with half of the other nodes that may hold replicas, and after a pause with all. So given-up nodes stop if they were frozen, or are at most half of the cluster.
+The cost: such a cluster waits for `resume` once half of those nodes are out, and so does a node that is paused for 3 s while another is out.
+
 **What cannot be fixed.** In each pair, the given-up nodes get the same bytes.
 
 - They reach the share, and `recover --witness` names another that they never hear of. Or one node has died. To stop in the first, they must stop in the second.
-- The cluster has no witness. It is the same pair. After a pause such a node does ask its peers once.
-- All nodes lose the share, and `recover` runs on copies. Or only the share is out.
+- The cluster has no witness, and they are most of its nodes and were never paused. It is the same pair: the death of any one node would have to stop all shards until `resume`, or `recover` would have to refuse a minority, which is what it is for.
+- All nodes lose the share, and `recover` runs on copies. Or only the share is out, which would then have to stop every commit.
 
 A hypervisor that hides a freeze from the guest's uptime also stretches the lease, by at most 3 s of running time.
 
-**Tests.** `LeaseTest`, and `WitnessPollerTest`, which has a clock of its own. The checker has no real time, so no check covers the lease itself.
+**Tests.** `LeaseTest`, and `WitnessPollerTest` and `NodeLeaseTest`, which have clocks of their own. `given-up-without-a-witness.py` is expected to fail. The checker has no real time, so no check covers the lease itself.

@@ -1,11 +1,24 @@
 # B368: replaced originals that wake while the share is away serve old data
 
-**Open.** An independent test of the fix of [B339](bug-339-originals-take-the-shard-back.md) found it.
+**Found by** an independent test of the fix of [B339](bug-339-originals-take-the-shard-back.md).
 
 **How it shows.** Two of a shard's nodes are frozen. Their clones confirm a write, and are shut down. The originals wake during 8 s in which the share is away. A read gets the old value, and the only replica with the write then loses its log. In one run of two, all was healthy afterwards, on the old data.
 
-**Cause, by reading.** `NodeLease.renewByPeers` gives a paused process a lease, though its peers cannot show that it was not replaced. `GenerationWiring.mayExchange` lets its Raft messages through after a try that failed.
+**Cause.** Three guards each had their own idea of a process that may have been replaced. Peers gave a paused process a lease, though they showed only that there had been no recovery. And its logs talked after any try of the witness, even one that had failed or was merely slow.
 
-**Not yet tried.** After a pause, only the witness or `resume` renews a lease.
+**Fix.** `ProcessFence` has [the one rule](../docs/old-disks.md#leases), and all three guards ask it. After a pause of 3 s a process is in doubt, and silent, until a read of the witness that began later has ended.
+Originals that were cut off, and never paused, have the same hole. So each node stores the starts that it sees in the witness, and its hello tells a peer of that peer's latest. A later one than its own puts a process in doubt too, before any message passes.
 
-**Test.** `known-issues/B368`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Peers prolong a lease, but never restore one | Sound, and needs no hello. But one restart during an outage of the share would stop every node until `resume` |
+| Only the hellos | It misses a whole site that was frozen and cloned, since no peer has seen the clones |
+| Only the pause | It misses originals that were cut off |
+| A peer's report makes a process replaced | A folder from a copy of the cluster could then stop live nodes for good. The witness can refute a doubt |
+
+**Cost.** A node that is paused for 3 s while it cannot reach the share serves nothing until the share is back, or `resume` is run. If most of a shard's nodes are, the shard waits.
+A hello has 8 more bytes, from version 2. Each start of a node makes every other send its hellos again, and write one small file.
+
+**What is left.** See [B237](bug-237-replaced-majority.md). At version 1, only the pause is noticed.
+
+**Tests.** `NodeLeaseTest`, and in `LeaseTest`, `nodesThatWakeWithoutTheShareWaitForItOrForResume` and `aPeerTellsOriginalsWithoutTheShareThatTheyWereReplaced`.
