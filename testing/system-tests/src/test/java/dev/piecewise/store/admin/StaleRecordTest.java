@@ -65,6 +65,8 @@ class StaleRecordTest {
       cluster.pause(0);
       backups.take(List.of(0));
       cluster.resume(0);
+      // On a slow machine the pause is long enough to need this.
+      cluster.run("resume").succeeds();
       cluster.run("witness", dir.resolve("next")).succeeds();
       set(cluster, 0, "k", "new");
       cluster.killAll();

@@ -209,6 +209,8 @@ class WitnessTest {
       ALL.forEach(cluster::pause);
       backups.take(ALL);
       ALL.forEach(cluster::resume);
+      // On a slow machine the pause is long enough to need this.
+      cluster.run("resume").succeeds();
       change.accept(cluster, next);
       set(cluster, 0, "k", "new");
       long written = latestIndexIn(next);

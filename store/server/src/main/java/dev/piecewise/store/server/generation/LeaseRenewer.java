@@ -40,6 +40,8 @@ public final class LeaseRenewer implements AutoCloseable {
   private volatile long triedAtMillis;
   private boolean hasTriedOnce;
   private String loggedObstacle = "";
+  private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+  private String readingAt = Witness.NONE;
 
   /** Tries the witness before it returns, but no peer. */
   public LeaseRenewer(
@@ -49,7 +51,7 @@ public final class LeaseRenewer implements AutoCloseable {
     this.peers = peers;
     this.uptimeMillis = uptimeMillis;
     long beganMillis = uptimeMillis.getAsLong();
-    hasTriedOnce = askWitness(beganMillis);
+    hasTriedOnce = askWitness();
     triedAtMillis = beganMillis - (hasTriedOnce ? 0 : NodeLease.VALIDITY.toMillis());
   }
 
@@ -77,7 +79,7 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void renew(long beganMillis) {
-    if (!askWitness(beganMillis)) {
+    if (!askWitness()) {
       askPeers();
     }
     boolean wasPaused = hasTriedOnce && !hasTriedLately();
@@ -111,9 +113,18 @@ public final class LeaseRenewer implements AutoCloseable {
     loggedObstacle = obstacle;
   }
 
-  private boolean askWitness(long beganMillis) {
-    return awaitAll(
-        Stream.of(poller.read(!lease.isHeld()).thenRun(() -> lease.onWitnessRead(beganMillis))));
+  /** Reads that queued up at a slow share would all be too old to count, so there is only one. */
+  private boolean askWitness() {
+    if (!reading.isDone() && poller.location().equals(readingAt)) {
+      awaitAll(Stream.of(reading));
+      if (!reading.isDone()) {
+        return false;
+      }
+    }
+    long beganMillis = uptimeMillis.getAsLong();
+    readingAt = poller.location();
+    reading = poller.read(!lease.isHeld()).thenRun(() -> lease.onWitnessRead(beganMillis));
+    return awaitAll(Stream.of(reading));
   }
 
   private void askPeers() {

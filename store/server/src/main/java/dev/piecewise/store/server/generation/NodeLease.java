@@ -46,6 +46,9 @@ public final class NodeLease {
 
   private volatile long renewedMillis = NEVER;
 
+  /** The same, without reads of the witness that are too slow to keep a lease unbroken. */
+  private long steadyMillis = NEVER;
+
   public NodeLease(LongSupplier uptimeMillis) {
     this.uptimeMillis = uptimeMillis;
     fence = new ProcessFence(uptimeMillis);
@@ -60,9 +63,9 @@ public final class NodeLease {
     return isRecent(renewedMillis) && fence.isClear();
   }
 
-  /** The peers for lack of which it has run out. */
+  /** The peers for lack of which it has run out, or keeps running out. */
   public synchronized List<Integer> awaited() {
-    return isRecent(renewedMillis) ? List.of() : silent();
+    return isRecent(steadyMillis) ? List.of() : silent();
   }
 
   /** Whether the process is in doubt, and the last try of the witness has failed. */
@@ -85,10 +88,13 @@ public final class NodeLease {
   /** The node has acted on all that a read of the present witness has shown. */
   public synchronized void onWitnessRead(long beganMillis) {
     fence.onConfirmed(beganMillis);
-    excused.clear();
-    peers = List.of();
-    askedMillis = NEVER;
     renewedMillis = Math.max(renewedMillis, beganMillis);
+    if (2 * (uptimeMillis.getAsLong() - beganMillis) < VALIDITY_MILLIS) {
+      steadyMillis = Math.max(steadyMillis, beganMillis);
+      excused.clear();
+      peers = List.of();
+      askedMillis = NEVER;
+    }
   }
 
   /** These are all the peers that could survive a recovery. */
@@ -113,8 +119,9 @@ public final class NodeLease {
       // No clone counts there without an operator, so only a recovery can have been missed.
       fence.onConfirmed(latestFirst.stream().reduce(askedMillis, Math::min));
     }
-    renewedMillis =
-        Math.max(renewedMillis, latestFirst.stream().limit(enough).reduce(askedMillis, Math::min));
+    steadyMillis =
+        Math.max(steadyMillis, latestFirst.stream().limit(enough).reduce(askedMillis, Math::min));
+    renewedMillis = Math.max(renewedMillis, steadyMillis);
   }
 
   private List<Integer> silent() {

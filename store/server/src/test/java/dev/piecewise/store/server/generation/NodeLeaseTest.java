@@ -85,6 +85,26 @@ class NodeLeaseTest {
     assertActs(true);
   }
 
+  /** B373. */
+  @Test
+  void aSlowWitnessNeitherHidesTheWaitNorUndoesResume() {
+    readSlowlyWithoutOnePeer();
+    assertThat(lease.awaited()).containsExactly(4);
+    lease.resume();
+    readSlowlyWithoutOnePeer();
+    nowMillis += 1_000;
+    assertActs(true);
+  }
+
+  private void readSlowlyWithoutOnePeer() {
+    for (int read = 0; read < 2; read++) {
+      long began = fence.tick();
+      nowMillis += 2_000;
+      hear(true, List.of(1, 2, 3));
+      lease.onWitnessRead(began);
+    }
+  }
+
   private void hear(boolean hasWitness, List<Integer> answering) {
     long asked = fence.tick();
     lease.onPeersAsked(PEERS, hasWitness, asked);

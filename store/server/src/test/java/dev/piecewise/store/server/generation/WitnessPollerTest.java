@@ -128,6 +128,22 @@ class WitnessPollerTest {
     }
   }
 
+  /** B373. The queue of a location holds 16. */
+  @Test
+  void readsDoNotQueueUpAtASlowWitness() throws Exception {
+    var release = new CompletableFuture<Void>();
+    var _ = access.submit("witness", _ -> release.join());
+    try (var renewer = renewer(uptime::get)) {
+      renewer.start();
+      for (int leases = 0; leases < 6; leases++) {
+        assertThat(isHeldAfterRunningOn()).isTrue();
+      }
+      assertThat(access.submit("witness", _ -> true)).isNotDone();
+    } finally {
+      release.complete(null);
+    }
+  }
+
   /** B238. */
   @Test
   void withoutTheWitnessAndOnePeerOnlyAnOperatorGivesALeaseAndOnlyForThatOutage() throws Exception {
