@@ -4,6 +4,8 @@
 
 **Cause.** `LeaseRenewer` began a read each second, whether or not the last had ended. The reads queued, and each was 20 s old when it ended, so none gave a lease. Yet each made `NodeLease` forget whom it awaited, and whom `resume` had excused.
 
-**Fix.** One read runs at a time. One that takes half of a lease or more still renews it, but cannot keep it unbroken, so the witness then counts as out of reach for `status` and `resume`. No cost is known.
+**Fix.** One read runs at a time. One that takes a second or more still renews the lease, but undoes no `resume`. Once such reads have let the lease run out, the witness counts as out of reach for `status` and `resume`, until a quick read. No cost is known.
+
+**What failed.** At first only a read of over 1.5 s counted as slow. Reads of 1.2 s and 2.4 s then took turns, a fifth of the requests were refused, and `resume` found no node waiting.
 
 **Tests.** `WitnessPollerTest.readsDoNotQueueUpAtASlowWitness` and `NodeLeaseTest.aSlowWitnessNeitherHidesTheWaitNorUndoesResume`.

@@ -67,7 +67,7 @@ public enum ReplicaCondition {
         boolean needsLease = copy.get().shard() != ReplicaGroup.DIRECTORY;
         if (needsLease && node.disk().lease().replaced()) {
           yield FENCED;
-        } else if (needsLease && node.disk().awaitsLease()) {
+        } else if (needsLease ? node.disk().awaitsLease() : node.disk().lease().inDoubt()) {
           yield NO_LEASE;
         }
         // Without a leader, any fellow that knows of a later process refuses this one's votes.

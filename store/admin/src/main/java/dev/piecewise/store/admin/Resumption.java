@@ -24,7 +24,9 @@ record Resumption(List<Integer> resumed, List<Integer> silent, List<Integer> old
   }
 
   static boolean isNeededIn(ClusterSnapshot cluster) {
-    return !those(cluster, it -> waits(it) && it.disk().isStranded()).isEmpty();
+    return !those(
+            cluster, it -> (waits(it) && it.disk().isStranded()) || it.disk().lease().inDoubt())
+        .isEmpty();
   }
 
   /** Why no node may be resumed now, as a sentence. A few seconds may end each cause. */

@@ -54,7 +54,8 @@ public final class WitnessCommand implements Callable<Integer> {
     if (cluster.reports().isEmpty()) {
       throw new Exit(Exit.FAILED, "no node of the cluster answers.");
     } else if (cluster.status().directoryLeader() == null && Resumption.isNeededIn(cluster)) {
-      throw new Exit(Exit.FAILED, "the cluster waits after a restart: run resume first.");
+      throw new Exit(
+          Exit.FAILED, "the cluster waits after a restart or a pause: run resume first.");
     }
     if (folder.isPresent()) {
       var requests = new WitnessRequests(cluster.config(), change.target().secret());

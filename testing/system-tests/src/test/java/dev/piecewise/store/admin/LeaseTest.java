@@ -130,7 +130,7 @@ class LeaseTest {
       cluster.start(2);
 
       for (int node : MAJORITY) {
-        cluster.await("it is told", _ -> cluster.log(node).contains("it was not replaced"));
+        cluster.await("it is told", _ -> cluster.log(node).contains("a peer has seen another"));
       }
       assertNeverAnswers(cluster.connect(0), "k");
       assertNeverAnswers(cluster.connect(2), "k");

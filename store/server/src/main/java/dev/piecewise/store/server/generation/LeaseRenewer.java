@@ -96,10 +96,10 @@ public final class LeaseRenewer implements AutoCloseable {
     String obstacle = "";
     if (lease.fence().isReplaced()) {
       obstacle = "another process has started with its id";
+    } else if (lease.fence().isContradicted()) {
+      obstacle = "a peer has seen another process start with its id";
     } else if (lease.awaitsProof()) {
-      obstacle =
-          "it was paused or a peer knows a later start, and no witness shows that it was not"
-              + " replaced";
+      obstacle = "it was paused, and no witness shows that it was not replaced meanwhile";
     } else if (!lease.awaited().isEmpty()) {
       obstacle = "it reaches neither the witness nor nodes " + lease.awaited();
     }

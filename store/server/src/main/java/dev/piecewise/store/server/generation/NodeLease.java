@@ -27,6 +27,7 @@ public final class NodeLease {
   public static final Duration VALIDITY = Duration.ofSeconds(3);
 
   private static final long VALIDITY_MILLIS = VALIDITY.toMillis();
+  private static final long SLOW_READ_MILLIS = VALIDITY_MILLIS / 3;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final LongSupplier uptimeMillis;
@@ -49,6 +50,9 @@ public final class NodeLease {
   /** The same, without reads of the witness that are too slow to keep a lease unbroken. */
   private long steadyMillis = NEVER;
 
+  /** When a read of the witness last ended too late for that. */
+  private long brokenMillis = NEVER;
+
   public NodeLease(LongSupplier uptimeMillis) {
     this.uptimeMillis = uptimeMillis;
     fence = new ProcessFence(uptimeMillis);
@@ -65,12 +69,13 @@ public final class NodeLease {
 
   /** The peers for lack of which it has run out, or keeps running out. */
   public synchronized List<Integer> awaited() {
-    return isRecent(steadyMillis) ? List.of() : silent();
+    boolean isUnbroken = isRecent(brokenMillis > steadyMillis ? steadyMillis : renewedMillis);
+    return isUnbroken ? List.of() : silent();
   }
 
-  /** Whether the process is in doubt, and the last try of the witness has failed. */
+  /** Whether the process has been paused, and the last try of the witness has failed. */
   public synchronized boolean awaitsProof() {
-    return askedMillis != NEVER && fence.isInDoubt();
+    return askedMillis != NEVER && fence.wasPaused();
   }
 
   /**
@@ -88,8 +93,12 @@ public final class NodeLease {
   /** The node has acted on all that a read of the present witness has shown. */
   public synchronized void onWitnessRead(long beganMillis) {
     fence.onConfirmed(beganMillis);
+    long nowMillis = uptimeMillis.getAsLong();
+    if (renewedMillis != NEVER && !isRecent(renewedMillis)) {
+      brokenMillis = nowMillis;
+    }
     renewedMillis = Math.max(renewedMillis, beganMillis);
-    if (2 * (uptimeMillis.getAsLong() - beganMillis) < VALIDITY_MILLIS) {
+    if (nowMillis - beganMillis < SLOW_READ_MILLIS) {
       steadyMillis = Math.max(steadyMillis, beganMillis);
       excused.clear();
       peers = List.of();

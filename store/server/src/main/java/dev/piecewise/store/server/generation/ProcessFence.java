@@ -8,8 +8,9 @@ import java.util.function.LongSupplier;
  * Whether this process is still its node's. A clone puts its start in the witness, and outwaits the
  * lease before it counts. So a process is <em>replaced</em> if the witness has a later start of its
  * id. It is <em>in doubt</em> if it may have missed one: it has been paused for as long as a lease
- * lasts, or a peer reports one. Only a read of the witness that began after that, or an operator,
- * ends the doubt. A try that fails does not, and nor do peers, which may have been replaced too.
+ * lasts, or a peer reports one. Only a read of the witness that began after that ends the doubt, or
+ * after a pause an operator. A try that fails does not, and nor do peers, which may have been
+ * replaced too.
  *
  * <p>Any thread may call this, and no question takes a lock.
  */
@@ -39,7 +40,7 @@ public final class ProcessFence {
 
   private long reportedMillis;
 
-  /** Reports up to this serial have been put to the witness, or to an operator. */
+  /** Reports up to this serial have been put to the witness. */
   private long settledSerial;
 
   private volatile boolean isContradicted;
@@ -67,10 +68,19 @@ public final class ProcessFence {
     return isReplaced;
   }
 
-  /** True from the first instruction after a pause. */
-  public boolean isInDoubt() {
+  /** Whether a peer has reported a later start, and the witness has not been read since. */
+  public boolean isContradicted() {
+    return isContradicted;
+  }
+
+  /** True from the first instruction after a pause, until that doubt ends. */
+  boolean wasPaused() {
     // In this order, since a tick notes the pause before the time.
-    return isAfterAPause(uptimeMillis.getAsLong()) || wasPaused || isContradicted;
+    return isAfterAPause(uptimeMillis.getAsLong()) || wasPaused;
+  }
+
+  private boolean isInDoubt() {
+    return wasPaused() || isContradicted;
   }
 
   /** The process runs. Returns the time, from which a question that follows counts. */
@@ -139,9 +149,10 @@ public final class ProcessFence {
     }
   }
 
-  /** An operator has chosen this process. That does nothing for one that is known as replaced. */
+  /** An operator has chosen this process. That is no answer to a later start. */
   synchronized void vouchFor() {
-    onConfirmed(tick());
+    var _ = tick();
+    wasPaused = false;
   }
 
   private void compareStarts() {

@@ -27,7 +27,7 @@ public record DiskReport(
    *
    * @param awaited the peers that are silent, while the witness is out of reach too
    * @param replaced whether another process has started with its id
-   * @param inDoubt whether one may have, and no witness is in reach that could tell
+   * @param inDoubt whether one may have during a pause, and no witness is in reach that could tell
    */
   public record Lease(List<Integer> awaited, boolean replaced, boolean inDoubt) {}
 

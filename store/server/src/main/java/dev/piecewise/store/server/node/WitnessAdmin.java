@@ -90,7 +90,10 @@ public final class WitnessAdmin {
         agent.witnessProblem().or(() -> directoryProblem).orElse(null),
         agent.chart().formerWitnesses().stream().map(access::describe).toList(),
         agent.unrecorded(),
-        new DiskReport.Lease(lease.awaited(), lease.fence().isReplaced(), lease.awaitsProof()));
+        new DiskReport.Lease(
+            lease.awaited(),
+            lease.fence().isReplaced() || lease.fence().isContradicted(),
+            lease.awaitsProof()));
   }
 
   /**

@@ -45,6 +45,7 @@ class NodeLeaseTest {
     fence.onStartReported(6);
     lease.onWitnessRead(slowRead);
     hear(true, PEERS);
+    lease.resume();
     assertActs(false);
 
     lease.onWitnessRead(fence.tick());
