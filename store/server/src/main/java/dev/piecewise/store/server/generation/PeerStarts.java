@@ -40,7 +40,7 @@ public final class PeerStarts {
   public PeerStarts(Path folder) {
     file = folder.resolve("peer-starts");
     try (InputStream in = Files.newInputStream(file)) {
-      decode(ByteBuffer.wrap(in.readNBytes(MOST_BYTES)));
+      decode(in.readNBytes(MOST_BYTES));
     } catch (IOException _) {
       // See above.
     }
@@ -85,9 +85,10 @@ public final class PeerStarts {
     return out.putInt(checksum(out.array(), out.position())).array();
   }
 
-  private void decode(ByteBuffer in) {
+  private void decode(byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes);
     int length = in.limit() - Integer.BYTES;
-    if (length >= 0 && in.getInt(length) == checksum(in.array(), length)) {
+    if (length >= 0 && in.getInt(length) == checksum(bytes, length)) {
       while (in.position() + ENTRY_BYTES <= length) {
         byNode.put(in.getInt(), new Start(in.getLong(), in.getLong()));
       }
