@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,6 +46,26 @@ final class RocksFiles {
         verifyManifest(folder, Files::newInputStream);
       }
     }
+  }
+
+  /** Records that all which the manifest now has is synced. */
+  static void vouchForManifest(Path folder, SyncedEnd syncedEnd) throws IOException {
+    Path manifest = currentManifest(folder, Files::newInputStream);
+    try (var file = FileChannel.open(manifest)) {
+      // A compaction may just have added a record.
+      long end = file.size();
+      file.force(false);
+      syncedEnd.renew(sequenceOf(manifest), end);
+    } catch (NoSuchFileException e) {
+      if (manifest.equals(currentManifest(folder, Files::newInputStream))) {
+        throw DamagedDisk.inTable(manifest + " is missing", e);
+      }
+      vouchForManifest(folder, syncedEnd);
+    }
+  }
+
+  private static long sequenceOf(Path manifest) {
+    return Long.parseLong(manifest.getFileName().toString().replace("MANIFEST-", ""));
   }
 
   static void verify(RocksDB database, Path folder, Scrubber.Reader reader) throws IOException {
@@ -125,15 +146,25 @@ final class RocksFiles {
   }
 
   private static void verifyManifest(Path folder, Scrubber.Reader reader) throws IOException {
+    // It is read first, since a store that is open goes on.
+    var syncedEnd = new SyncedEnd(folder);
+    syncedEnd.read();
     Path manifest = currentManifest(folder, reader);
     try (InputStream bytes = reader.open(manifest)) {
       byte[] block;
+      long read = 0;
+      long whole = 0;
       do {
         block = bytes.readNBytes(MANIFEST_BLOCK_BYTES);
         if (firstBadRecord(block) >= 0) {
           throw DamagedDisk.inTable(manifest + " has changed", null);
         }
+        whole += whole == read ? endOfWholeRecords(block) : 0;
+        read += block.length;
       } while (block.length == MANIFEST_BLOCK_BYTES);
+      if (syncedEnd.isBeyond(sequenceOf(manifest), whole)) {
+        throw DamagedDisk.inTable(manifest + " has lost its end", null);
+      }
     } catch (NoSuchFileException e) {
       if (manifest.equals(currentManifest(folder, reader))) {
         throw DamagedDisk.inTable(manifest + " is missing", e);
@@ -147,7 +178,7 @@ final class RocksFiles {
     Path file = folder.resolve("CURRENT");
     try (InputStream bytes = reader.open(file)) {
       String line = new String(bytes.readNBytes(LONGEST_CURRENT_BYTES), ISO_8859_1);
-      if (!line.matches("MANIFEST-\\d+\n")) {
+      if (!line.matches("MANIFEST-\\d{1,18}\n")) {
         throw DamagedDisk.inTable(file + " has changed", null);
       }
       return folder.resolve(line.strip());
@@ -172,6 +203,17 @@ final class RocksFiles {
       }
     }
     return -1;
+  }
+
+  /** Before the first that is cut off or blank. A full block's last few bytes are padding. */
+  private static int endOfWholeRecords(byte[] block) {
+    int end = 0;
+    while (end + RECORD_HEADER_BYTES <= block.length
+        && block[kindAt(end)] != 0
+        && endOfRecord(block, end) <= block.length) {
+      end = endOfRecord(block, end);
+    }
+    return end + RECORD_HEADER_BYTES > MANIFEST_BLOCK_BYTES ? block.length : end;
   }
 
   private static boolean isGoodRecord(byte[] block, int start) {

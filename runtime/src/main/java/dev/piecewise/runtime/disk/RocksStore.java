@@ -3,6 +3,7 @@ package dev.piecewise.runtime.disk;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +77,7 @@ public final class RocksStore implements DiskStore {
   private final RocksReader reader;
   private final FamilyScanner scanner;
   private final BackgroundThread flushing;
+  private final SyncedEnd syncedEnd;
 
   /**
    * Opens or creates the database.
@@ -87,6 +89,7 @@ public final class RocksStore implements DiskStore {
     memtableBytes = settings.memtableBytes();
     DurableFiles.create(folder);
     this.folder = folder;
+    syncedEnd = new SyncedEnd(folder);
     RocksFiles.verifyBeforeOpening(folder);
     loadLibrary(folder.toAbsolutePath());
     options = new RocksOptions(settings);
@@ -162,9 +165,16 @@ public final class RocksStore implements DiskStore {
     try (var copying = new IngestExternalFileOptions()) {
       database.ingestExternalFile(
           columnFamilies.findOrMake(owner), List.of(sorted.toString()), copying);
+      vouchForManifest();
     } catch (RocksDBException e) {
       throw failure(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private synchronized void vouchForManifest() throws IOException {
+    RocksFiles.vouchForManifest(folder, syncedEnd);
   }
 
   @Override
@@ -207,6 +217,7 @@ public final class RocksStore implements DiskStore {
               .toList());
       long restNanos = (System.nanoTime() - startNanos) * REST_PER_FLUSH;
       pauseNanos = Math.clamp(restNanos, pause.toNanos(), LONGEST_PAUSES * pause.toNanos());
+      vouchForManifest();
       batch.forEach(waiter -> waiter.done().run());
     } while (!closing.await(pauseNanos, TimeUnit.NANOSECONDS));
   }
@@ -240,12 +251,15 @@ public final class RocksStore implements DiskStore {
     scanner.close();
     owners.values().forEach(RocksRows::dropCache);
     try (options;
-        columnFamilies) {
+        columnFamilies;
+        syncedEnd) {
       if (spilled && !flushing.hasFailed()) {
         columnFamilies.flush(columnFamilies.all());
       }
     } catch (RocksDBException e) {
       throw failure(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -154,7 +154,9 @@ final class SegmentFiles {
             break;
           }
           block = segment.readDamaged();
-          if (next == null && !syncedEnd.isBeyond(segment) && !segment.hasLaterBlock()) {
+          if (next == null
+              && !syncedEnd.isBeyond(segment.sequence(), segment.end())
+              && !segment.hasLaterBlock()) {
             if (oldest().sequence() <= oldestNeeded) {
               return block;
             }
@@ -197,7 +199,7 @@ final class SegmentFiles {
 
   /** The newest must be synced. */
   void recordEnd() throws IOException {
-    syncedEnd.renew(newest());
+    syncedEnd.renew(newest().sequence(), newest().end());
   }
 
   boolean newestIsFull() {

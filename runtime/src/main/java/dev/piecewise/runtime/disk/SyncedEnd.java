@@ -10,12 +10,12 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * A file beside the segments that says how far the log was synced, at least. The log's own end
- * cannot tell: a last block that was damaged or cut off looks like one that a crash tore. It costs
- * a second sync, so it is renewed only for writes that have no other copy.
+ * A file that says how far the log's segments, or RocksDB's manifests, were synced at least. Their
+ * own end cannot tell: a last record that was damaged or cut off looks like one that a crash tore.
+ * It costs a second sync, so the log renews it only for writes that have no other copy.
  *
  * <pre>
- * segment(8) offset(8) checksum(4)
+ * sequence(8) offset(8) checksum(4)
  * </pre>
  */
 final class SyncedEnd implements AutoCloseable {
@@ -47,16 +47,15 @@ final class SyncedEnd implements AutoCloseable {
     }
   }
 
-  /** Whether something was synced after the place up to which a segment has been read. */
-  boolean isBeyond(Segment segment) {
-    return sequence > segment.sequence()
-        || (sequence == segment.sequence() && offset > segment.end());
+  /** Whether something was synced after the place up to which a file has been read. */
+  boolean isBeyond(long ofFile, long end) {
+    return sequence > ofFile || (sequence == ofFile && offset > end);
   }
 
-  /** The segment must be synced, or a torn block would pass for damage. */
-  void renew(Segment newest) throws IOException {
+  /** The file must be synced so far, or a torn record would pass for damage. */
+  void renew(long ofFile, long end) throws IOException {
     var bytes = new byte[BYTES];
-    var fields = ByteBuffer.wrap(bytes).putLong(newest.sequence()).putLong(newest.end());
+    var fields = ByteBuffer.wrap(bytes).putLong(ofFile).putLong(end);
     fields.putInt(checksum(bytes)).flip();
     if (file == null) {
       DurableFiles.replace(path, bytes);
