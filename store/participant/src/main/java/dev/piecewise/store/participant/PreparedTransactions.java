@@ -43,12 +43,13 @@ final class PreparedTransactions {
   private static final int DIRECT_ASKINGS = 3;
 
   /**
-   * Each part asks all the others, so the questions grow with the square of an attempt's width. A
-   * part therefore waits once more for every so many peers that it has yet to hear from. Else a
-   * backlog that delays a few wide attempts would grow by their questions, and delay the next. For
-   * the same reason a shard asks about one such attempt at a time.
+   * If no {@link BackupCoordinator} tells the decision, each part asks all the others, so the
+   * questions grow with the square of an attempt's width. A part therefore waits once more for
+   * every so many peers that it has yet to hear from. Else a backlog that delays a few wide
+   * attempts would grow by their questions, and delay the next. For the same reason a shard asks
+   * about one such attempt at a time.
    */
-  private static final int PEERS_PER_WAIT = 8;
+  private static final int PEERS_PER_WAIT = PeerShard.NARROW_PEERS;
 
   private final WritePipeline writePipeline;
   private final SlotOwnership slotOwnership;
@@ -92,6 +93,9 @@ final class PreparedTransactions {
     /** Whether its vote is on record with values that are worth dropping. */
     final boolean keepsValues;
 
+    /** Null unless it is one. A new leader is none, since the other parts have mostly decided. */
+    final BackupCoordinator backup;
+
     /** What the other parts have said, by slot. */
     Map<Integer, VoteKind> peerVotes = Map.of();
 
@@ -111,7 +115,17 @@ final class PreparedTransactions {
       Vote vote = pendingRequest.voteRow.vote().orElse(Vote.Refused.CONFLICT);
       votedYes = vote instanceof Vote.Yes;
       keepsValues = vote.resultBytes() > ShardRow.OVERHEAD_BYTES && vote.showsValues();
-      waitFor(patrols);
+      backup =
+          BackupCoordinator.of(pendingRequest.attemptId, pendingRequest.slots, pendingRequest.slot)
+              .filter(_ -> pendingRequest.client != null)
+              .orElse(null);
+      patrolsLeft =
+          backup == null ? patrols * width() : backup.patrolsBeforeAsking(width(), patrols);
+    }
+
+    /** For how many patrols it lets others go first once the coordinator is suspected. */
+    int patrolsAfterSuspicion() {
+      return Math.min(width() - 1, backup == null ? Integer.MAX_VALUE : backup.rank());
     }
 
     void waitFor(int patrols) {
@@ -261,8 +275,8 @@ final class PreparedTransactions {
   }
 
   /**
-   * A coordinator that has sent its decision asks for no results again. The vote itself may have to
-   * stay for long, if a shard that it names goes out.
+   * A coordinator that has sent its decision, or left it to a backup, asks for no results again.
+   * The vote itself may have to stay for long, if a shard that it names goes out.
    */
   void dropResults(AttemptId attemptId, Context context) {
     Holder holder = holders.get(attemptId);
@@ -338,11 +352,34 @@ final class PreparedTransactions {
     }
     holder.peerVotes = holder.peerVotes.isEmpty() ? new HashMap<>() : holder.peerVotes;
     holder.peerVotes.put(voteReport.slot(), voteReport.stance());
+    if (holder.backup != null) {
+      holder.backup.heard(voteReport);
+    }
     if (voteReport.stance() == VoteKind.NO
         || holder.peerVotes.size() == holder.pendingRequest.slots.size() - 1) {
       boolean commit = holder.peerVotes.values().stream().allMatch(VoteKind.YES::equals);
       context.mark(commit ? "resolved to commit" : "resolved to abort");
+      // A wound's first question is no sign that the coordinator is gone.
+      if (holder.backup != null
+          && holder.askings > (holder.pendingRequest.wounded ? 1 : 0)
+          && !throttled.contains(attemptId)) {
+        announce(holder, voteReport, commit && holder.votedYes, context);
+      }
       decide(attemptId, commit, context);
+    }
+  }
+
+  private void announce(Holder holder, PeerShard.VoteReport last, boolean commit, Context context) {
+    context.mark("announced a decision");
+    int own = holder.pendingRequest.slot;
+    Shard.Decide decide = holder.backup.decision(last, commit, own, writePipeline.position());
+    for (int slot : holder.pendingRequest.slots) {
+      if (slot != own) {
+        ShardMap.Owner peer = slotOwnership.map().ownerOf(slot);
+        for (int node : peer.nodes()) {
+          writePipeline.sendOnceDurable(Shard.at(node, peer.shard()), decide);
+        }
+      }
     }
   }
 
@@ -425,10 +462,13 @@ final class PreparedTransactions {
   void suspect(int coordinator, Context context) {
     for (Holder holder : holders.values()) {
       if (holder.gap == 0
-          && !holder.awaitsItsTurn()
+          && holder.patrolsLeft > holder.patrolsAfterSuspicion()
           && holder.pendingRequest.client.node() == coordinator) {
         context.mark("suspected a coordinator");
-        askInTurn(holder, context);
+        holder.patrolsLeft = holder.patrolsAfterSuspicion();
+        if (holder.awaitsItsTurn()) {
+          askInTurn(holder, context);
+        }
       }
     }
   }

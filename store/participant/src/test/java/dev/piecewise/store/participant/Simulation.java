@@ -67,6 +67,8 @@ final class Simulation {
   /** The pairs of nodes between which every message is lost. */
   final Set<Set<Integer>> cutLinks = new HashSet<>();
 
+  final Set<Integer> suspected = new HashSet<>();
+
   /** Is shown each message as it is sent, with its sender. */
   BiConsumer<Ref<?>, Object> onlooker = (_, _) -> {};
 
@@ -264,7 +266,11 @@ final class Simulation {
     }
 
     @Override
-    public void onSuspicion(int node, Object reminder) {}
+    public void onSuspicion(int node, Object reminder) {
+      if (suspected.contains(node)) {
+        setTimer(reminder, Duration.ZERO);
+      }
+    }
 
     @Override
     public <M> Ref<M> create(Interface<M> face) {

@@ -12,12 +12,14 @@ import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.TransactionAge;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,22 +28,72 @@ class WideAttemptTest {
   private static final int SHARDS = 96;
   private static final int QUESTIONS = SHARDS * (SHARDS - 1);
 
-  private final SimulatedStore store =
-      new SimulatedStore(SHARDS, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
-  private final Simulation simulation = store.simulation;
-  private final List<Subtransaction> parts =
-      store.cut(
-          Optional.empty(),
-          IntStream.range(0, 2_000).<Op>mapToObj(it -> new Op.Get(Bytes.of("k" + it))).toList());
+  private SimulatedStore store;
+  private Simulation simulation;
+  private List<Subtransaction> parts;
+
+  WideAttemptTest() {
+    useShards(SHARDS);
+  }
+
+  private void useShards(int shards) {
+    store =
+        new SimulatedStore(shards, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
+    simulation = store.simulation;
+    parts =
+        store.cut(
+            Optional.empty(),
+            IntStream.range(0, 2_000).<Op>mapToObj(it -> new Op.Get(Bytes.of("k" + it))).toList());
+    assertThat(parts).hasSize(shards);
+  }
 
   @Test
-  void itsPartsWaitLongerBeforeTheyAllAskEachOther() {
+  void onePartAsksAndTellsTheOthers() {
     prepare();
-    simulation.runFor(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofMillis(750));
     assertThat(simulation.sent(PeerShard.QueryVote.class)).isZero();
 
+    simulation.runFor(Duration.ofMillis(100));
+    assertResolvedOnce(1);
+  }
+
+  /** B338. Only small clusters watch their coordinators. */
+  @Test
+  void theyDoSoAtOnceIfTheCoordinatorIsSuspected() {
+    useShards(24);
+    simulation.suspected.add(SimulatedStore.SELF.node());
+    for (int number = 0; number < 10; number++) {
+      prepare(new AttemptId(0, 0, number));
+    }
+    simulation.runFor(Duration.ofMillis(100));
+    assertResolvedOnce(10);
+  }
+
+  @Test
+  void aBackupCoordinatorsOwnDeclineAbortsTheAttempt() {
+    var attempt = new AttemptId(0, 0, 0);
+    List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();
+    var ops = new ArrayList<Op>();
+    for (Subtransaction part : parts) {
+      boolean isFirst =
+          BackupCoordinator.of(attempt, slots, part.slot())
+              .filter(it -> it.rank() == 0)
+              .isPresent();
+      ops.add(new Op.Add(part.ops().getFirst().key(), isFirst ? -1 : 1, 0));
+    }
+    simulation.onlooker =
+        (_, message) -> assertThat(message instanceof Shard.Decide it && it.commit()).isFalse();
+    prepare(attempt, store.cut(Optional.empty(), ops));
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(simulation.marked("resolved to commit")).isEqualTo(SHARDS);
+    assertThat(simulation.sent(Shard.Decide.class)).isEqualTo(3 * (SHARDS - 1));
+  }
+
+  /** A part that had not been told would ask in the end. Each question goes to three replicas. */
+  private void assertResolvedOnce(int attempts) {
+    assertThat(simulation.marked("resolved to commit")).isEqualTo(attempts);
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(simulation.sent(PeerShard.QueryVote.class))
+        .isEqualTo(attempts * 3L * (parts.size() - 1));
   }
 
   @Test
@@ -52,12 +104,26 @@ class WideAttemptTest {
       }
     }
     prepare();
-    for (int step = 0; step < 300 && simulation.sent(PeerShard.QueryVote.class) == 0; step++) {
-      simulation.runFor(Duration.ofMillis(10));
-    }
-    simulation.runFor(Duration.ofMillis(200));
-    // Each question goes to three replicas.
-    assertThat(simulation.sent(PeerShard.QueryVote.class)).isEqualTo(3 * QUESTIONS);
+    var firstMicros = new HashMap<Ref<?>, Long>();
+    var earlyQuestions = new AtomicInteger();
+    simulation.onlooker =
+        (_, message) -> {
+          long now = simulation.nowMicros();
+          if (message instanceof PeerShard.QueryVote it
+              && now <= firstMicros.computeIfAbsent(it.asker(), _ -> now) + 210_000) {
+            earlyQuestions.incrementAndGet();
+          }
+        };
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(firstMicros).as("the backup coordinators").hasSizeLessThanOrEqualTo(8);
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(earlyQuestions).hasValue(3 * QUESTIONS);
+    simulation.cutLinks.clear();
+    simulation.runFor(Duration.ofSeconds(6));
+    long asked = simulation.sent(PeerShard.QueryVote.class);
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(simulation.sent(PeerShard.QueryVote.class)).isEqualTo(asked);
   }
 
   @Test
@@ -109,7 +175,10 @@ class WideAttemptTest {
   }
 
   private void prepare(AttemptId attemptId) {
-    assertThat(parts).hasSize(SHARDS);
+    prepare(attemptId, parts);
+  }
+
+  private void prepare(AttemptId attemptId, List<Subtransaction> parts) {
     List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();
     for (Subtransaction subtransaction : parts) {
       int shard = store.shardOf(subtransaction.ops().getFirst().key());

@@ -19,7 +19,17 @@ public final class PeerShard {
    */
   public static final int DEANS_SLOT = 0;
 
+  /** A part of a narrow attempt has at most so many peers. */
+  public static final int NARROW_PEERS = 8;
+
   private PeerShard() {}
+
+  /**
+   * Whether a shard that has resolved such an attempt may send the others a {@link Shard.Decide}.
+   */
+  public static boolean isWide(List<Integer> slots) {
+    return slots.size() - 1 > NARROW_PEERS;
+  }
 
   /** The address of a shard's replica on a node. */
   public static Ref<Message> at(int node, int shard) {

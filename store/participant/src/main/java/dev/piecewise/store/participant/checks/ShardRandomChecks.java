@@ -9,6 +9,7 @@ import dev.piecewise.checker.View;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator;
 import dev.piecewise.store.contracts.shard.model.AnyCoordinator.Habits;
 import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
+import dev.piecewise.store.participant.Participant;
 import java.util.List;
 
 /** Long random runs of many attempts on shared keys, through crashes and changes of leader. */
@@ -81,7 +82,8 @@ final class ShardRandomChecks {
         inTurn(),
         anythingIsServed(),
         coordinatorsDie(),
-        coordinatorsPersist());
+        coordinatorsPersist(),
+        wide());
   }
 
   private static Check bank() {
@@ -200,6 +202,27 @@ final class ShardRandomChecks {
             "participant.refines-shard.declined", ShardWorkloads.DECLINED_AND_READ, PATIENT)
         .reachesMark("waited for keys", "resolved to abort")
         .search(Search.deep(Bounds.standard().timers(3).mishaps(0), 3_000, 100));
+  }
+
+  /** Ten shards are the fewest on which an attempt has backup coordinators. */
+  private static Check wide() {
+    var scenario = ShardScenario.of(ParticipantPieces.PLAIN, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+    Search toAllVotes = Search.deep(Bounds.standard().timers(0).mishaps(0), 1_000, 2_000);
+    return scenario
+        .refinementBesideReal(
+            "participant.refines-shard.wide", ShardWorkloads.wide(scenario.map()), MEASURED)
+        .reachesMark("announced a decision", "resolved to commit", "resolved to abort")
+        .search(
+            Search.deep(Bounds.standard().timers(6).mishaps(1), 300, 1_500)
+                .from(
+                    "every shard holds keys",
+                    view ->
+                        view.all(Participant.class).stream()
+                                .filter(it -> it.status().undecided() > 0)
+                                .count()
+                            >= scenario.map().owners().size(),
+                    toAllVotes,
+                    30));
   }
 
   private static Check heldVotes() {

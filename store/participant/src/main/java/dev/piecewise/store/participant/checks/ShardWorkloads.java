@@ -14,10 +14,14 @@ import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.model.RandomWorkItem;
 import dev.piecewise.store.contracts.shard.model.ShardWorkItem;
+import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the coordinators ask for. The first of two or three even shards is the one under test. */
@@ -377,6 +381,26 @@ final class ShardWorkloads {
           transact(1, 4, Subtransaction.of(debit(ALSO_HERE, 1), new Op.Add(HERE, 1))));
 
   private ShardWorkloads() {}
+
+  /** Attempts on every shard: one that can commit, and one that the first shard declines. */
+  static List<ShardWorkItem> wide(ShardMap map) {
+    return List.of(
+        wide(map, "set", key -> new Op.Add(key, 1)), wide(map, "poor", key -> debit(key, 1)));
+  }
+
+  private static ShardWorkItem wide(ShardMap map, String prefix, Function<Bytes, Op> onFirst) {
+    var parts = new ArrayList<Subtransaction>();
+    for (ShardMap.Range range : map.ranges()) {
+      Bytes key =
+          IntStream.iterate(0, it -> it + 1)
+              .mapToObj(it -> Bytes.of(prefix + it))
+              .filter(it -> range.slots().contains(Slots.of(it)))
+              .findFirst()
+              .orElseThrow();
+      parts.add(Subtransaction.of(parts.isEmpty() ? onFirst.apply(key) : new Op.Add(key, 1)));
+    }
+    return new ShardWorkItem.Transact(0, 0, parts);
+  }
 
   static List<ShardWorkItem> repeated(List<ShardWorkItem> errands) {
     return Collections.nCopies(3, errands).stream().flatMap(List::stream).toList();

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Steers a {@link ShardModel}. The model's hidden steps are votes, hand-overs and aging, and it
@@ -239,6 +240,7 @@ final class ShardGuide implements Guide<ShardModel> {
       case Shard.ClockHint(long millis) ->
           lineage.take(ModelAction.of("tell " + to + " of a birth", to).choosing(millis));
       case Shard.Hint hint -> lineage.take(ModelAction.of("mislead " + to, to).choosing(hint));
+      case Shard.Decide decide -> explainDecision(decide, to, lineage);
       case PeerShard.QueryVote queryVote -> explainResolve(sent, queryVote, " anyhow", lineage);
       case PeerShard.QueryVoteWithSlots queryVoteWithSlots ->
           explainResolve(sent, queryVoteWithSlots.resolve(), " on appeal", lineage);
@@ -296,6 +298,22 @@ final class ShardGuide implements Guide<ShardModel> {
     if (part.attempt().stamp() >= thinnedBelow
         || !lineage.tryTo(ModelAction.of("thin" + tell, part.attempt()))) {
       lineage.take(ModelAction.of("forget" + tell, part.attempt()));
+    }
+  }
+
+  private static void explainDecision(
+      Shard.Decide decide, Ref<?> to, ModelControl<ShardModel> lineage) {
+    Object[] choices =
+        Stream.concat(
+                Stream.of(shardOf(to), to.node()),
+                decide.dependencies().stream().map(LogDependency::shard))
+            .toArray();
+    String verb =
+        decide.dependencies().size() == 1 ? "announce the refusal of " : "announce the votes on ";
+    for (Shard.Prepare own : lineage.model().preparesOf(decide.attempt())) {
+      if (lineage.tryTo(ModelAction.of(verb + nameOf(own), decide.attempt()).choosing(choices))) {
+        return;
+      }
     }
   }
 

@@ -79,12 +79,12 @@ final class ModelRoutes {
     return PeerShard.at(context.choose(owner.nodes()), owner.shard());
   }
 
-  /** Any replica of any shard that was ever said to own the slot. */
-  Ref<PeerShard.Message> anyOwner(int slot, Context context) {
+  /** Any replica of any shard that was ever said to own one of the slots. */
+  Ref<PeerShard.Message> anyOwner(List<Integer> slots, Context context) {
     var owners = new ArrayList<Integer>();
     shards.forEach(
         (shard, entry) -> {
-          if (entry.reach != null && entry.reach.contains(slot)) {
+          if (entry.reach != null && slots.stream().anyMatch(entry.reach::contains)) {
             owners.add(shard);
           }
         });

@@ -37,6 +37,9 @@ final class ModelVote {
   /** Everyone who asked for the vote, and whether they are owed an answer. */
   final SortedMap<Ref<?>, Boolean> askers = new TreeMap<>(ByName.INSTANCE);
 
+  /** Null until it hears another vote on a wide attempt. It outlasts the decision. */
+  private ModelAnnouncement announcement;
+
   ModelVote(SubtransactionId name, List<InitialShardState> pasts) {
     attemptId = name.attempt();
     slot = name.slot();
@@ -68,6 +71,14 @@ final class ModelVote {
     }
     fellows.put(other, voteKind);
     return voteKind == VoteKind.NO || fellows.size() == prepare.slots().size() - 1;
+  }
+
+  /** A replica that has missed the decision still counts the votes. */
+  void collect(PeerShard.VoteReport report) {
+    if (prepare != null && PeerShard.isWide(prepare.slots())) {
+      announcement = announcement == null ? new ModelAnnouncement() : announcement;
+      announcement.hear(report);
+    }
   }
 
   /** Tells the vote, which is a refusal if there was none. */
@@ -110,6 +121,9 @@ final class ModelVote {
     if (vote == null || vote instanceof Vote.No || prepare == null) {
       return;
     }
+    if (announcement != null) {
+      announcement.offer(actions, this, splitLineage);
+    }
     for (int other : actions.among(Integer.class, prepare.slots())) {
       if (other != slot) {
         String name = "resolve " + name() + " by slot " + other;
@@ -139,7 +153,8 @@ final class ModelVote {
     var queryVote = new PeerShard.QueryVote(attemptId, other, context.chooseBoolean(), asker);
     PeerShard.Message question =
         appeals ? new PeerShard.QueryVoteWithSlots(queryVote, prepare.slots()) : queryVote;
-    splitLineage.send(splitLineage.modelRoutes.anyOwner(other, context), question, context);
+    splitLineage.send(
+        splitLineage.modelRoutes.anyOwner(List.of(other), context), question, context);
   }
 
   /** Puts references in some fixed order. */

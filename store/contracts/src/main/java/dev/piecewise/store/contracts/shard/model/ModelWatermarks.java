@@ -162,6 +162,6 @@ final class ModelWatermarks {
         canvasses
             ? new PeerShard.QueryDecidedRange(below, slot, asker)
             : new PeerShard.Seal(below, slot, asker);
-    splitLineage.send(splitLineage.modelRoutes.anyOwner(slot, context), seal, context);
+    splitLineage.send(splitLineage.modelRoutes.anyOwner(List.of(slot), context), seal, context);
   }
 }

@@ -304,9 +304,10 @@ public final class ShardModel implements SharedModel<Object> {
     switch (message) {
       case PeerShard.QueryVote(var attemptId, int slot, boolean insists, var asker) ->
           ask(modelShard, attemptId, slot, asker).challenged |= insists && modelShard.owns(slot);
-      case PeerShard.VoteReport(AttemptId attemptId, int slot, VoteKind voteKind, _) -> {
-        for (ModelVote modelVote : undecided(attemptId)) {
-          if (modelVote.hear(slot, voteKind)) {
+      case PeerShard.VoteReport report -> {
+        ballotsOn(report.attempt()).values().forEach(it -> it.collect(report));
+        for (ModelVote modelVote : undecided(report.attempt())) {
+          if (modelVote.hear(report.slot(), report.stance())) {
             decide(modelVote, modelVote.fellows.values().stream().allMatch(VoteKind.YES::equals));
           }
         }

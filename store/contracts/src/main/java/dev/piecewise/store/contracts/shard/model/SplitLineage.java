@@ -151,7 +151,8 @@ final class SplitLineage {
   /** A message from one member to another crosses the network, like any other between shards. */
   <M> void send(Ref<M> to, M message, ModelContext context) {
     boolean within =
-        to.face().equals(PeerShard.SHARD) && members.containsKey(Integer.parseInt(to.name()));
+        (to.face().equals(PeerShard.SHARD) || to.face().equals(Shard.REPLICA))
+            && members.containsKey(Integer.parseInt(to.name()));
     if (within) {
       sendRemotely(to, message, context);
     } else {
