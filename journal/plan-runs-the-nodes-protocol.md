@@ -38,7 +38,7 @@ Both bugs were in d98a959a, and cost time only. `store.prompt.*` found each with
   with real fetchers, the cure took the p99 of a cold start from 29 to 16 ms. With no verification it is 9.
 - **A decision that named a child which the shard's map lacked held its keys until a patrol.** The leader now asks for the votes at once, which brings the route, and then asks the child.
 
-**Open: first contact is too dear under load.** `BacklogTest` has 256 shards, whose busiest thread has a quarter to spare. It had no recovery point checks. With real fetchers, each leader asks about each other shard as it first meets it,
+**First contact was too dear under load,** until [B300](bug-300-a-backlog-does-not-drain.md). `BacklogTest` has 256 shards, whose busiest thread has a quarter to spare. It had no recovery point checks. With real fetchers, each leader asks about each other shard as it first meets it,
 which goes on for the whole test and adds a third to the remote messages. After every thread has stood still for 300 ms, the backlog then does not drain within the test's 2.5 s. After a leader's death it drains, with a longest wait of 537 ms against a limit of 500. So the test has instant fetchers.
 The cure to try is to ask about all shards once, as a leadership begins. Its test is to put `RecoveryPointFetcher` in `VirtualCluster`.
 

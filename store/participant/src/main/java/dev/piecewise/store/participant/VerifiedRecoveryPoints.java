@@ -32,6 +32,9 @@ final class VerifiedRecoveryPoints {
   /** The subject of all of a split's messages. Only the latest from each shard is kept. */
   private static final String SPLIT = "split";
 
+  private static final int REQUESTS_BEFORE_ASKING_ALL = 2;
+  private static final int MANY_SHARDS = 64;
+
   private final int shard;
   private final long reign;
   private final WritePipeline writePipeline;
@@ -47,6 +50,7 @@ final class VerifiedRecoveryPoints {
   private final Map<Integer, Integer> expected = new TreeMap<>();
 
   private long requests;
+  private boolean hasAskedAll;
 
   /** The last request from before a rollback check. */
   private long invalidated;
@@ -95,7 +99,28 @@ final class VerifiedRecoveryPoints {
     }
     if (!unheard.isEmpty()) {
       request(unheard, false, context);
+      if (!hasAskedAll && requests >= REQUESTS_BEFORE_ASKING_ALL) {
+        askAll(context);
+      }
     }
+  }
+
+  /**
+   * A leader that meets many shards would go on asking about one after another, and so add to any
+   * backlog. A request is answered only as a whole, so there is one for each node's shards.
+   */
+  private void askAll(Context context) {
+    if (slotOwnership.map().ranges().size() < MANY_SHARDS) {
+      return;
+    }
+    hasAskedAll = true;
+    var byNode = new TreeMap<Integer, List<ShardMap.Owner>>();
+    for (ShardMap.Owner peer : slotOwnership.map().owners()) {
+      if (peer.shard() != shard && !origins.containsKey(peer.shard())) {
+        byNode.computeIfAbsent(peer.nodes().getFirst(), _ -> new ArrayList<>()).add(peer);
+      }
+    }
+    byNode.values().forEach(peers -> request(peers, false, context));
   }
 
   /**

@@ -12,7 +12,6 @@ import dev.piecewise.store.coordinator.Coordinator;
 import dev.piecewise.store.coordinator.CoordinatorSettings;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.RecoveryPointFetcher;
-import dev.piecewise.store.participant.checks.InstantFetcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +50,7 @@ final class VirtualCluster {
     }
     for (int node = 0; node < NODES; node++) {
       @SuppressWarnings("unchecked") // It is sent only its own messages.
-      var fetcher = (Machine<Object>) (Machine<?>) new InstantFetcher();
+      var fetcher = (Machine<Object>) (Machine<?>) new RecoveryPointFetcher();
       processors.add(
           fetcher, RecoveryPointCheck.FETCHER.at(node), 0, RecoveryPointFetcher.INTERFACES);
       for (int thread = 0; thread < Processors.THREADS_IN_A_NODE; thread++) {
