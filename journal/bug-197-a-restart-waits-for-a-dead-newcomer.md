@@ -9,4 +9,12 @@
 **What was tried.** A move that begins only once the leader has heard each newcomer spares the nodes that were long dead, and no others. It was taken out again, since the long traces of two older bugs that lost data no longer ran as they had, and there was no time to search for new ones.
 To log in the topology that a move's order has been given would spare all moves that never began, and was not tried.
 
+**With no other spare.** A later independent test showed that one dead newcomer was still awaited, if it had been the only spare for a dead member. The directory named it only as it aimed the move anew, and found nothing to aim at.
+It now aims back at the old members, the dead one included, if most of them run. That move ends at once and drops the guest, so nobody new is excused. It does the same for the directory's own move.
+`store.electors.no-spare` finds the bug when `no-way-back-without-a-spare` puts it back.
+
+**What remains.** Two newcomers can have committed by themselves, and disks cannot show that they never got a vote. And a directory that is out cannot give up on its own newcomer.
+The exact cure is a move in two witnessed stages, copy and switch, in which newcomers become electors only at the second. It needs a new row, and so the cluster's next version: an older directory would give the order without recording the stage.
+It also needs a second order through the participant, the table and the log, and new traces for each stored run that has a move. It has not been built.
+
 **Test.** `known-issues/run B197` runs [restart-waits-for-a-dead-newcomer.py](../testing/known-issues/scripts/restart-waits-for-a-dead-newcomer.py), which now has two dead newcomers and is expected to fail. `LocalRestartTest` has the case of one.

@@ -14,4 +14,4 @@ It takes the topology only if a restart would: its disk is the original, and is 
 
 **Cost.** The stall still lasts 15 s. While the directory is out, each of its nodes reads the witness four times a minute.
 
-**Test.** `UntoldTopologyTest` fails without the fix. The checker's run was not kept, so there is no trace.
+**Test.** `UntoldTopologyTest` fails without the fix, and the script that showed the bug passes. The checker's run was not kept, so there is no trace.

@@ -168,13 +168,20 @@ final class LocalReplicas {
   void list(Topology topology, IntPredicate groups, Context context) {
     for (int id : wantedOn(context.self().node(), topology)) {
       ReplicaGroup replicaGroup = topology.group(id).orElseThrow();
-      var listing =
-          new ReplicaLifecycle.ListedInTopology(
-              replicaGroup.membersEpoch(), topology.remaining(replicaGroup.electors()));
+      ReplicaLifecycle.ListedInTopology listing = listingOf(replicaGroup, topology);
       if (groups.test(id) && !leaving.contains(id) && !listing.equals(listed.put(id, listing))) {
         context.send(tenant(id, context), listing);
       }
     }
+  }
+
+  private static ReplicaLifecycle.ListedInTopology listingOf(
+      ReplicaGroup group, Topology topology) {
+    List<Integer> electors = topology.remaining(group.electors());
+    return group.destination().containsAll(electors)
+        ? new ReplicaLifecycle.ListedInTopology(group.membersEpoch(), electors)
+        : new ReplicaLifecycle.ListedInTopology(
+            group.membersEpoch(), electors, group.epoch(), group.destination());
   }
 
   void evict(Topology topology, Context context) {

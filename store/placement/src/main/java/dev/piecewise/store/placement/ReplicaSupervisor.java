@@ -51,8 +51,11 @@ public final class ReplicaSupervisor implements Machine<Object> {
       }
       case ReplicaLifecycle.DiskInDoubt(boolean isInDoubt) ->
           context.send(context.self(Log.REPLICA), new Log.DiskInDoubt(isInDoubt));
-      case ReplicaLifecycle.ListedInTopology(long membersEpoch, List<Integer> hosts) ->
-          context.send(context.self(Log.REPLICA), new Log.ListedInTopology(membersEpoch, hosts));
+      case ReplicaLifecycle.ListedInTopology it ->
+          context.send(
+              context.self(Log.REPLICA),
+              new Log.ListedInTopology(
+                  it.membersEpoch(), it.hosts(), it.moveEpoch(), it.destination()));
       case ReplicaLifecycle.DiskRolledBack() ->
           context.send(context.self(Log.REPLICA), new Log.DiskRolledBack());
       case Log.RollbackStored() ->
@@ -73,17 +76,7 @@ public final class ReplicaSupervisor implements Machine<Object> {
           tellHost(new ReplicaLifecycle.RollbackCheckNeeded(logExtent), context);
       case Log.DeferredCheckNeeded(var logExtent, var unchecked) ->
           tellHost(new ReplicaLifecycle.DeferredCheckNeeded(logExtent, unchecked), context);
-      case Log.RollbackCheckReply it ->
-          context.send(
-              DirectoryProtocol.HOST.at(it.node()),
-              new DirectoryProtocol.RollbackCheckReply(
-                  it.shards(),
-                  it.trusted(),
-                  it.term(),
-                  it.reigning(),
-                  groupOf(context),
-                  context.self().node(),
-                  it.round()));
+      case Log.RollbackCheckReply reply -> passOn(reply, context);
       case Log.RecoveredFromDisks(List<RecoveryPoint> origins) -> {
         if (!isShard(context) && !leaving) {
           context.send(
@@ -96,6 +89,28 @@ public final class ReplicaSupervisor implements Machine<Object> {
         context.stop();
       }
       default -> throw new UnexpectedInput("a tenant does not take " + message);
+    }
+  }
+
+  /** For an excused member it answers as an empty disk would, which vouches for nothing. */
+  private static void passOn(Log.RollbackCheckReply reply, Context context) {
+    var asker = DirectoryProtocol.HOST.at(reply.node());
+    int group = groupOf(context);
+    context.send(
+        asker,
+        new DirectoryProtocol.RollbackCheckReply(
+            reply.shards(),
+            reply.trusted(),
+            reply.term(),
+            reply.reigning(),
+            group,
+            context.self().node(),
+            reply.round()));
+    for (int member : reply.excused()) {
+      context.send(
+          asker,
+          new DirectoryProtocol.RollbackCheckReply(
+              List.of(), false, 0, false, group, member, reply.round()));
     }
   }
 

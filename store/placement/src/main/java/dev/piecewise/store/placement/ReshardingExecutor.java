@@ -237,6 +237,7 @@ final class ReshardingExecutor {
         new NodeLoads(topologyStore.draft(), nodeLiveness::isUp, settings.replicas())
             .only(node -> aimedAtTheDead || !tasks.isShunned(node))
             .mend(replicaGroup.members(), node -> !nodeLiveness.isDead(node))
+            .or(() -> wayBackOf(replicaGroup))
             .ifPresent(
                 to -> {
                   topologyStore.put(replicaGroup.aimedAt(to, deadGuestOf(replicaGroup)));
@@ -244,6 +245,14 @@ final class ReshardingExecutor {
                 });
       }
     }
+  }
+
+  /** With no spare, a dead member keeps its place, so that the move ends and drops its guests. */
+  private Optional<List<Integer>> wayBackOf(ReplicaGroup move) {
+    return move.newcomers().stream().anyMatch(nodeLiveness::isDead)
+            && nodeLiveness.mayAgree(move.members())
+        ? Optional.of(topologyStore.draft().remaining(move.members()))
+        : Optional.empty();
   }
 
   /**

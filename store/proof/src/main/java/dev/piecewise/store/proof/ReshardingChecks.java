@@ -35,6 +35,7 @@ import dev.piecewise.store.placement.checks.NodeReadinessMonitor;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.Replication;
+import dev.piecewise.store.replication.ReplicationSettings;
 import dev.piecewise.store.replication.checks.RaftInvariants;
 import dev.piecewise.store.replication.checks.RaftPieces;
 import dev.piecewise.store.table.checks.RealTablePieces;
@@ -163,6 +164,13 @@ final class ReshardingChecks {
   }
 
   static Piece store(PlacementScenario placementScenario, PlacementSettings.Patience patience) {
+    return store(placementScenario, patience, RaftPieces.TINY);
+  }
+
+  static Piece store(
+      PlacementScenario placementScenario,
+      PlacementSettings.Patience patience,
+      ReplicationSettings settings) {
     Piece coordinators =
         CoordinatorPieces.real(
             StoreScenario.COORDINATORS,
@@ -174,7 +182,7 @@ final class ReshardingChecks {
             .and(PlacementScenario.nobodyWatching())
             .and(placementScenario.witness())
             .and(ShardPieces.promising(participants(placementScenario), Map.of()))
-            .and(belowParticipants(placementScenario))
+            .and(belowParticipants(placementScenario, settings))
             .and(
                 StorePieces.promising(coordinators, false)
                     .watchedBy("the service's promises", SerializabilityMonitor::new));
@@ -188,13 +196,15 @@ final class ReshardingChecks {
 
   /** The machines that hosts create, with no monitor, and the fetcher of each node. */
   static Piece replicas(PlacementScenario placementScenario) {
-    return participants(placementScenario).and(belowParticipants(placementScenario));
+    return participants(placementScenario)
+        .and(belowParticipants(placementScenario, RaftPieces.TINY));
   }
 
-  private static Piece belowParticipants(PlacementScenario placementScenario) {
+  private static Piece belowParticipants(
+      PlacementScenario placementScenario, ReplicationSettings settings) {
     return ParticipantPieces.fetchers(placementScenario.nodes(), RecoveryPointFetcher.NAME)
         .and(tables())
-        .and(logs(placementScenario));
+        .and(logs(placementScenario, settings));
   }
 
   private static Piece participants(PlacementScenario placementScenario) {
@@ -211,8 +221,8 @@ final class ReshardingChecks {
     return RealTablePieces.replicas("", List.of(), RealTablePieces.tiny(3));
   }
 
-  private static Piece logs(PlacementScenario placementScenario) {
-    Piece piece = RaftPieces.unstarted(RaftPieces.TINY);
+  private static Piece logs(PlacementScenario placementScenario, ReplicationSettings settings) {
+    Piece piece = RaftPieces.unstarted(settings);
     for (ReplicaGroup replicaGroup : placementScenario.founding().groups()) {
       for (int node : replicaGroup.members()) {
         piece =

@@ -59,7 +59,8 @@ public final class StorePlan implements Suite {
             ReshardingChecks.checks(),
             RollbackChecks.all(),
             List.of(OldMajorityCheck.check(), StoreOutageCheck.check()),
-            FormerReplicaChecks.all())
+            FormerReplicaChecks.all(),
+            ElectorChecks.all())
         .flatMap(List::stream)
         .toList();
   }

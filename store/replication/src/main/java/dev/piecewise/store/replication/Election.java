@@ -172,19 +172,18 @@ final class Election {
 
   /**
    * Restarted members may be on old disks, and have missed a move that the topology does not yet
-   * show to have ended. So if the others are no quorum, every node of that move must agree. They
-   * must do so in the vote too, since a support may answer a poll from before the crash.
+   * show to have ended. So if the others are no quorum, all {@link Electors} must agree. They must
+   * do so in the vote too, since a support may answer a poll from before the crash.
    */
   private boolean mayHaveBeenOutgrown() {
     return restsOnDisksAlone()
         && !(self.isListed()
             && voters().stream()
                 .allMatch(
-                    it -> it.listed() && it.hosts().stream().allMatch(this::isInFavourOrDemoted)));
-  }
-
-  private boolean isInFavourOrDemoted(int node) {
-    return inFavour.containsKey(node) || log.members().isDemoted(node);
+                    it ->
+                        it.listed()
+                            && Electors.allAgree(
+                                it.hosts(), log.members(), inFavour::containsKey)));
   }
 
   private boolean restsOnDisksAlone() {

@@ -115,8 +115,8 @@ final class FollowerProgress {
         && !voted
         && !isTrusted()
         && !(self.isListed()
-            && Stream.concat(replicaIncarnation.hosts().stream(), self.hosts().stream())
-                .allMatch(it -> log.members().includes(it) || log.members().isDemoted(it)));
+            && Stream.of(replicaIncarnation.hosts(), self.electors())
+                .allMatch(it -> Electors.allAgree(it, log.members(), log.members()::includes)));
   }
 
   private boolean awaitsElection() {

@@ -260,7 +260,13 @@ public final class Replica implements Machine<Object> {
         boolean reigning = leader != null && client.isReigning();
         var answer =
             new Log.RollbackCheckReply(
-                shards, self.isTrusted(), self.term(), reigning, node, round);
+                shards,
+                self.isTrusted(),
+                self.term(),
+                reigning,
+                node,
+                round,
+                Electors.excusedBy(self, log.members()));
         context.send(context.self(Log.OWNER), answer);
       }
       case Log.RollbackCheckResult outcome -> election.onCanvassed(outcome, context);

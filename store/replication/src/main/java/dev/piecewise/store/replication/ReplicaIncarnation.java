@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param refilling whether it began with no log or on a copy of one, and has not been cleared since
  * @param place names its disk and its address, which a copy or a replacement does not keep
  * @param origin the last that its log shows to be committed. It votes in vain for another history
- * @param hosts the nodes that its topology lists. Any of them may know better than a suspect
+ * @param hosts its {@link Electors}. Any of them may know better than a suspect
  */
 public record ReplicaIncarnation(
     int node,

@@ -83,12 +83,12 @@ final class ReplicaState {
   }
 
   ReplicaIncarnation witness() {
-    return witness(isOutgrown() ? Optional.empty() : log.committedHistory().last(), hosts());
+    return witness(isOutgrown() ? Optional.empty() : log.committedHistory().last(), electors());
   }
 
   /** Without what only a candidate asks, or a leader asks only of a suspect. */
   ReplicaIncarnation witnessForLeader() {
-    return witness(Optional.empty(), epoch == IncarnationRecord.NO_EPOCH ? hosts() : List.of());
+    return witness(Optional.empty(), epoch == IncarnationRecord.NO_EPOCH ? electors() : List.of());
   }
 
   private ReplicaIncarnation witness(Optional<RecoveryPoint> origin, List<Integer> hosts) {
@@ -183,6 +183,11 @@ final class ReplicaState {
   /** The nodes that the topology says the log may count on. */
   List<Integer> hosts() {
     return listing == null ? List.of() : listing.hosts();
+  }
+
+  /** Those of them that may know better than this replica. */
+  List<Integer> electors() {
+    return listing == null ? List.of() : Electors.of(log.members(), listing);
   }
 
   /** Whether it may be a former member on an old disk, so that no quorum may include it. */

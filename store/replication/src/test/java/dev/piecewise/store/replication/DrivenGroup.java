@@ -236,6 +236,11 @@ final class DrivenGroup {
       replica.receive(new Log.RollbackCheckResult(end.end(), missesWrites), this);
     }
 
+    Log.RollbackCheckReply answerRollbackCheck() {
+      take(new Log.RollbackCheck(List.of(), List.of(), id, 0));
+      return objections.getLast();
+    }
+
     ReplicaStatus status() {
       return replica.status();
     }

@@ -157,10 +157,19 @@ public final class Log {
    * @param membersEpoch that of the last {@link ChangeMembers} which is known to have been
    *     answered. A log from before it is obsolete
    * @param hosts every node that the log may count on: its members, and those of any change since
+   * @param moveEpoch that of a move under way which leaves some of the hosts out, or 0
+   * @param destination the members that this move asks for, or none
    */
-  public record ListedInTopology(long membersEpoch, List<Integer> hosts) implements Request {
+  public record ListedInTopology(
+      long membersEpoch, List<Integer> hosts, long moveEpoch, List<Integer> destination)
+      implements Request {
     public ListedInTopology {
       hosts = List.copyOf(hosts);
+      destination = List.copyOf(destination);
+    }
+
+    public ListedInTopology(long membersEpoch, List<Integer> hosts) {
+      this(membersEpoch, hosts, 0, List.of());
     }
   }
 
@@ -330,12 +339,20 @@ public final class Log {
    *
    * @param trusted false if it has restarted on a disk that may be of an abandoned history
    * @param reigning whether its client leads in this term
+   * @param excused demoted members that need not answer, since this replica has every commit
    */
   public record RollbackCheckReply(
-      List<Integer> shards, boolean trusted, long term, boolean reigning, int node, long round)
+      List<Integer> shards,
+      boolean trusted,
+      long term,
+      boolean reigning,
+      int node,
+      long round,
+      List<Integer> excused)
       implements ToOwner, DependencyMessage {
     public RollbackCheckReply {
       shards = List.copyOf(shards);
+      excused = List.copyOf(excused);
     }
   }
 

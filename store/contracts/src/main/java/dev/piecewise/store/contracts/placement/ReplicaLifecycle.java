@@ -34,10 +34,19 @@ public final class ReplicaLifecycle {
    *
    * @param membersEpoch see {@link ReplicaGroup#membersEpoch}
    * @param hosts the nodes that the group may count on
+   * @param moveEpoch that of a move under way which leaves some of the hosts out, or 0
+   * @param destination the members that this move asks for, or none
    */
-  public record ListedInTopology(long membersEpoch, List<Integer> hosts) implements Notice {
+  public record ListedInTopology(
+      long membersEpoch, List<Integer> hosts, long moveEpoch, List<Integer> destination)
+      implements Notice {
     public ListedInTopology {
       hosts = List.copyOf(hosts);
+      destination = List.copyOf(destination);
+    }
+
+    public ListedInTopology(long membersEpoch, List<Integer> hosts) {
+      this(membersEpoch, hosts, 0, List.of());
     }
   }
 

@@ -70,6 +70,11 @@ final class NodeAgentRules implements StepRules {
                   .filter(it -> it.membersEpoch() == listing.membersEpoch())
                   .filter(
                       it ->
+                          listing.destination().isEmpty()
+                              || (it.epoch() == listing.moveEpoch()
+                                  && it.destination().equals(listing.destination())))
+                  .filter(
+                      it ->
                           listing
                               .hosts()
                               .containsAll(durableTopology(step).remaining(it.electors())))

@@ -1,0 +1,200 @@
+package dev.piecewise.store.proof;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Event;
+import dev.piecewise.checker.Faults;
+import dev.piecewise.checker.Monitor;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
+import dev.piecewise.machine.Crash;
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
+import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import dev.piecewise.store.placement.checks.PlacementScenario;
+import dev.piecewise.store.replication.Replica;
+import dev.piecewise.store.replication.ReplicaStatus;
+import dev.piecewise.store.replication.checks.RaftPieces;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The whole store, in which a member dies for good and loses its vote while its shard is repaired
+ * or split. The other members then restart, and must go on without it.
+ */
+final class ElectorChecks {
+  private static final List<Integer> MEMBERS = List.of(0, 1, 2);
+  private static final List<Integer> SURVIVORS = List.of(0, 1);
+  private static final int VICTIM = 2;
+  private static final int SPARE = 3;
+  private static final int SHARD = 0;
+  private static final int CHILD = 1;
+  private static final Bounds BOUNDS = Bounds.standard().inFlight(120);
+  private static final Search ONWARDS = Search.deep(BOUNDS, 2_000, 6_000);
+  private static final Search DEATH = Search.deep(BOUNDS.crashes(1), 50_000, 4);
+
+  private ElectorChecks() {}
+
+  static List<Check> all() {
+    return List.of(duringARepair(), withoutASpare(), duringASplit());
+  }
+
+  private static Check duringARepair() {
+    Stage dropped =
+        victimIsDead()
+            .then(
+                "the log has dropped the demoted member, and the topology has not",
+                view ->
+                    isMoving(view)
+                        && survivors(SHARD, view).allMatch(ElectorChecks::doesWithoutTheVictim)
+                        && survivors(SHARD, view).anyMatch(it -> it.members().includes(SPARE)),
+                ONWARDS);
+    return check("repair", 4, SPARE, List.of(), List.of(SHARD), List.of(VICTIM), dropped);
+  }
+
+  private static Check withoutASpare() {
+    Predicate<View> isCopying =
+        view ->
+            isMoving(view)
+                && survivors(SHARD, view).allMatch(it -> it.members().everyone().equals(SURVIVORS));
+    Stage abandoned =
+        victimIsDead()
+            .then("a repair has begun", isCopying, ONWARDS)
+            .then("the spare is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
+    return check("no-spare", 4, 0, List.of(), List.of(SHARD), List.of(VICTIM, SPARE), abandoned);
+  }
+
+  /** The directory dies with the victim, so the topology shows the split for good. */
+  private static Check duringASplit() {
+    List<Integer> sides = List.of(SHARD, CHILD);
+    Stage demoted =
+        new Stage(
+                "the split has been ordered",
+                view -> isSplitting(view) && allAreTrusted(view),
+                ONWARDS)
+            .then("a member is dead", view -> dead(view).contains(VICTIM), DEATH)
+            .then(
+                "both sides have demoted it",
+                view ->
+                    sides.stream()
+                        .flatMap(side -> survivors(side, view))
+                        .allMatch(ElectorChecks::doesWithoutTheVictim),
+                ONWARDS);
+    var split = new TopologyChange.Split(SHARD, Optional.of(8192));
+    return check("split", 3, VICTIM, List.of(split), sides, List.of(VICTIM), demoted);
+  }
+
+  private static Check check(
+      String name,
+      int nodes,
+      int directory,
+      List<TopologyChange> changes,
+      List<Integer> shards,
+      List<Integer> bearable,
+      Stage start) {
+    var sites =
+        new PlacementScenario(
+            PlacementScenario.of(nodes, List.of(directory), List.of(MEMBERS)).founding(), 1, 0);
+    return Check.named("store.electors." + name)
+        .of(ReshardingChecks.store(sites, PlacementScenario.CALM, RaftPieces.DEMOTING))
+        .within(
+            PlacementPieces.anyOperator(sites.nodes(), changes, 1)
+                .watchedBy("dead nodes", DeadNodes::new))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.FOR_GOOD))
+        .patience(30_000)
+        .finishes(
+            "the survivors serve, unless a voter or yet another node has died",
+            view ->
+                !bearable.containsAll(dead(view))
+                    || shards.stream()
+                        .filter(
+                            shard ->
+                                shard == SHARD
+                                    || isSplitting(view)
+                                    || latest(view).shards().size() > 1)
+                        .allMatch(shard -> serves(shard, view) || lacksAVoter(shard, view)))
+        .search(start.before(Search.deep(BOUNDS.crashes(2), 60, 30)));
+  }
+
+  /** A state on the way to the restarts, and the search that finds it. */
+  private record Stage(String name, Predicate<View> goal, Search search) {
+    Stage then(String nextName, Predicate<View> nextGoal, Search next) {
+      return new Stage(nextName, nextGoal, before(next));
+    }
+
+    Search before(Search next) {
+      return next.from(name, goal, search, 4);
+    }
+  }
+
+  private static Stage victimIsDead() {
+    return new Stage(
+            "the shard serves", view -> serves(SHARD, view) && allAreTrusted(view), ONWARDS)
+        .then("a member is dead", view -> dead(view).contains(VICTIM), DEATH);
+  }
+
+  /** And would after a crash too. */
+  private static boolean doesWithoutTheVictim(ReplicaStatus replica) {
+    return !replica.members().includes(VICTIM) && replica.durableIndex() == replica.lastIndex();
+  }
+
+  private static boolean serves(int shard, View view) {
+    return survivors(shard, view).filter(ReplicaStatus::trusted).count() == SURVIVORS.size()
+        && survivors(shard, view).anyMatch(ReplicaStatus::leading);
+  }
+
+  private static boolean lacksAVoter(int shard, View view) {
+    return survivors(shard, view)
+        .anyMatch(it -> dead(view).stream().anyMatch(it.members()::includes));
+  }
+
+  private static boolean allAreTrusted(View view) {
+    return view.all(Replica.class).stream()
+        .allMatch(
+            it ->
+                it.hasStarted()
+                    && it.status().trusted()
+                    && it.status().members().requested().isEmpty());
+  }
+
+  private static Stream<ReplicaStatus> survivors(int shard, View view) {
+    return StoreScenario.started(view, ReplicaGroup.nameOf(shard), SURVIVORS).stream()
+        .map(Replica::status);
+  }
+
+  private static boolean isSplitting(View view) {
+    return taskOf(CHILD, view) instanceof ReplicaGroup.Receiving;
+  }
+
+  private static boolean isMoving(View view) {
+    return taskOf(SHARD, view) instanceof ReplicaGroup.Moving;
+  }
+
+  private static ReplicaGroup.Task taskOf(int group, View view) {
+    return latest(view).group(group).flatMap(ReplicaGroup::task).orElse(null);
+  }
+
+  private static Topology latest(View view) {
+    return view.only(TopologyAgreementMonitor.class).latest();
+  }
+
+  private static List<Integer> dead(View view) {
+    return List.copyOf(view.only(DeadNodes.class).nodes);
+  }
+
+  private static final class DeadNodes implements Monitor {
+    private final TreeSet<Integer> nodes = new TreeSet<>();
+
+    @Override
+    public void observe(Event event) {
+      if (event instanceof Event.Crashed(int node, var crash) && crash == Crash.FOR_GOOD) {
+        nodes.add(node);
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.piecewise.store.replication;
+
+import dev.piecewise.store.contracts.log.Log;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Whom restarted replicas must hear before they go on: the nodes that can have had a vote in some
+ * membership that their disks may have forgotten. See docs/replication.md.
+ */
+final class Electors {
+  private Electors() {}
+
+  /**
+   * The nodes that one replica names. If it has forgotten a move, it has restarted since, and so
+   * has been listed with that move or a later one. So if its log holds the listed move, no other
+   * came after it, and the hosts that this one leaves out have had no vote since.
+   */
+  static List<Integer> of(Membership members, Log.ListedInTopology listing) {
+    boolean holdsLatestMove =
+        !listing.destination().isEmpty()
+            && members.epoch() >= listing.moveEpoch()
+            && members.assigned().equals(listing.destination());
+    return listing.hosts().stream()
+        .filter(
+            node -> holdsLatestMove ? members.voters().contains(node) : !members.isDemoted(node))
+        .toList();
+  }
+
+  /** Whether all that some replica names agree, but for one that these members have demoted. */
+  static boolean allAgree(List<Integer> named, Membership members, IntPredicate agrees) {
+    return named.stream().allMatch(node -> agrees.test(node) || members.isDemoted(node));
+  }
+
+  /**
+   * The demoted members that other logs need not hear, on this replica's word. Nothing commits
+   * without it, not even their promotion, and it has forgotten nothing.
+   */
+  static List<Integer> excusedBy(ReplicaState self, Membership members) {
+    boolean hasEveryCommit =
+        self.isTrusted()
+            && !members.isChanging()
+            && !members.isQuorum(node -> node != self.node(), _ -> true);
+    return hasEveryCommit
+        ? members.requested().stream().filter(members::isDemoted).toList()
+        : List.of();
+  }
+}
