@@ -280,7 +280,7 @@ final class Leader {
 
   private void demoteTheAbsent(Context context) {
     Membership next = reconfiguration.demotion();
-    if (next != null) {
+    if (mayAppend(next, context)) {
       context.mark("member demoted");
       appendMark(next, context);
     }
@@ -363,13 +363,18 @@ final class Leader {
       context.mark("members changed");
     }
     Membership next = reconfiguration.nextStep();
-    if (next != null) {
+    if (mayAppend(next, context)) {
       if (next.voters().stream().anyMatch(log.members()::isDemoted)) {
         context.mark("member promoted");
       }
       appendMark(next, context);
       progressTracker.track(reconfiguration.wanted(), context);
     }
+  }
+
+  /** A joint mark cannot be taken back, and its new voters may need this leader's own disk. */
+  private static boolean mayAppend(Membership next, Context context) {
+    return next != null && !(next.isChanging() && context.isDiskHung());
   }
 
   private void appendMark(Membership members, Context context) {

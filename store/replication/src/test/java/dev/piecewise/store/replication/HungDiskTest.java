@@ -2,6 +2,8 @@ package dev.piecewise.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.log.Log;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +42,54 @@ class HungDiskTest {
     group.node(0).beat(5);
 
     assertThat(group.leader()).contains(group.node(0));
+  }
+
+  /** The directory repeats its order to the next leader. */
+  @ParameterizedTest
+  @CsvSource({"0,2,1", "2,1,0"})
+  void aLeaderThatHangsInAChangeOfMembersIsReplaced(int first, int second, int third) {
+    List<Integer> wanted = List.of(first, second, third);
+    group.node(0).hangDisk();
+    group.node(0).take(new Log.ChangeMembers(group.node(0).reign, wanted, 1));
+    passHalfAMinute();
+    DrivenGroup.Node deputy = group.leader().orElseThrow();
+    deputy.take(new Log.ChangeMembers(deputy.reign, wanted, 1));
+
+    group.node(1).boot();
+    group.run();
+    group.leader().orElseThrow().propose("after", 1);
+    group.run();
+
+    assertThat(group.node(1).applied).containsExactly("after");
+    assertThat(group.node(1).status().members().assigned()).isEqualTo(wanted);
+  }
+
+  /** The change needs the leader's own disk, and a joint mark could not be taken back. */
+  @Test
+  void aHungLeaderBeginsNoChangeThatNeedsItsDisk() {
+    group.node(0).hangDisk();
+    group.node(0).take(new Log.ChangeMembers(group.node(0).reign, List.of(0, 1), 1));
+    passHalfAMinute();
+
+    group.leader().orElseThrow().propose("after", 1);
+    group.run();
+
+    assertThat(group.node(1).applied).containsExactly("after");
+  }
+
+  @Test
+  void aHungLeaderDemotesNobodySoThatTheOtherTwoCanGoOn() {
+    group.node(2).cutOff = true;
+    group.node(0).suspect(2);
+    group.node(0).hangDisk();
+    passHalfAMinute();
+
+    group.node(2).cutOff = false;
+    passHalfAMinute();
+    group.leader().orElseThrow().propose("after", 1);
+    group.run();
+
+    assertThat(group.node(2).applied).containsExactly("after");
   }
 
   private void passHalfAMinute() {
