@@ -21,4 +21,4 @@ An independent test of this fix showed [B341](bug-341-directory-vouches-alone.md
 
 **What is left** is [B243](bug-243-the-last-record.md). The rule narrows when a snapshot is dangerous, and does not bound what it loses.
 
-**Tests.** `StaleRecordTest`, the cases marked B236 in `RestartCheckTest`, and the check `placement.old-disks.stale-record`.
+**Tests.** `StaleRecordTest`, the cases marked B236 in `RestartCheckTest`, and the checks `placement.old-disks.stale-record` and `store.stale-record.most-disks`. The last has real logs, and finds `doubted-disk-counts`.

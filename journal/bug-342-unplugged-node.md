@@ -8,4 +8,4 @@
 
 **Cost.** Such a disk is now the one damaged disk that a shard may have.
 
-**Tests.** `StaleRecordTest.oneDiskWithAStaleRecordStopsNoElection`. `placement.old-disks.stale-record` covers the node's side, and no check delivers the message to a real log.
+**Tests.** `StaleRecordTest.oneDiskWithAStaleRecordStopsNoElection`. `placement.old-disks.stale-record` covers the node's side. `store.stale-record.one-disk` demands an election of the whole store, and finds `doubted-disk-withholds-its-vote`.

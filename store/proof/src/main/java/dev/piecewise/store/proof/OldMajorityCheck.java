@@ -2,9 +2,7 @@ package dev.piecewise.store.proof;
 
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
-import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
-import dev.piecewise.checker.Monitor;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.View;
 import dev.piecewise.machine.Crash;
@@ -14,7 +12,6 @@ import dev.piecewise.store.contracts.placement.model.WitnessModel;
 import dev.piecewise.store.placement.checks.OldDiskMonitor;
 import dev.piecewise.store.placement.checks.PlacementScenario;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -28,20 +25,6 @@ final class OldMajorityCheck {
 
   private OldMajorityCheck() {}
 
-  private static final class Outage implements Monitor {
-    private final TreeSet<Integer> crashed = new TreeSet<>();
-    private boolean isOver;
-
-    @Override
-    public void observe(Event event) {
-      if (event instanceof Event.Crashed(int node, _)) {
-        crashed.add(node);
-      } else if (event instanceof Event.Created(var machine)) {
-        isOver |= crashed.contains(machine.node());
-      }
-    }
-  }
-
   static Check check() {
     Search marking = Search.deep(BOUNDS, 200, 2_000);
     Search restoring =
@@ -51,9 +34,11 @@ final class OldMajorityCheck {
         .of(
             ReshardingChecks.store(SITES, PlacementScenario.CALM)
                 .watchedBy("old disks", () -> new OldDiskMonitor(0)))
-        .within(PlacementPieces.anyOperator(NODES, List.of(), 0).watchedBy("outage", Outage::new))
+        .within(
+            PlacementPieces.anyOperator(NODES, List.of(), 0)
+                .watchedBy("outage", OutageMonitor::new))
         .faults(Faults.lossy().crashing(Crash.OLDER_DISK))
-        .damageOnlyWhen("no node has come back", view -> !view.only(Outage.class).isOver)
+        .damageOnlyWhen("no node has come back", OutageMonitor::noNodeIsBack)
         .invariant(
             "with most disks behind their marks, no replica on them counts",
             view -> old(view).size() < 2 || !isAnyTrusted(view))

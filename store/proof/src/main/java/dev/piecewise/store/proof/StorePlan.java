@@ -60,7 +60,8 @@ public final class StorePlan implements Suite {
             RollbackChecks.all(),
             List.of(OldMajorityCheck.check(), StoreOutageCheck.check()),
             FormerReplicaChecks.all(),
-            ElectorChecks.all())
+            ElectorChecks.all(),
+            StaleRecordChecks.all())
         .flatMap(List::stream)
         .toList();
   }

@@ -60,10 +60,6 @@ class NodeMessagesTest {
           DirectoryProtocol.StrayTables.class,
           DirectoryProtocol.Resume.class);
 
-  /** Nor these, unless a node starts and nothing can show that its disk has not gone back. */
-  private static final List<Class<?>> WHILE_A_LOSS_IS_POSSIBLE =
-      List.of(Log.DiskInDoubt.class, ReplicaLifecycle.DiskInDoubt.class);
-
   private static final int BRIEF_RUNS = 16;
   private static final int BRIEF_STEPS_PER_PIECE = 500;
 
@@ -140,7 +136,6 @@ class NodeMessagesTest {
               face ->
                   CoverageTargets.kindsOf(face.messages()).forEach(kind -> kinds.put(kind, face)));
       AFTER_A_LOSS.forEach(kind -> kinds.remove(kind.getName()));
-      WHILE_A_LOSS_IS_POSSIBLE.forEach(kind -> kinds.remove(kind.getName()));
     }
 
     void lookIn(Check check) {

@@ -110,7 +110,7 @@ public record PlacementScenario(
     return new PlacementScenario(founding, replicas, spares, List.of(WITNESS), restartRules);
   }
 
-  PlacementScenario restartingBy(RestartRules rules) {
+  public PlacementScenario restartingBy(RestartRules rules) {
     return new PlacementScenario(founding, replicas, spares, hung, rules);
   }
 
