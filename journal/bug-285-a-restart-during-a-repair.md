@@ -16,10 +16,12 @@ A replica that has forgotten a later move has restarted since, and so has a topo
 | Let the topology excuse a sole leaving member | Together with a demoted node, it can be a quorum of an earlier aim |
 | Let the candidate's log excuse a node for all voters | A candidate that kept running may have an old topology. Votes would have to carry the move's epoch, which is a new message |
 
-**What remains.** A voter whose log has neither the demotion nor the move still names the dead node. So the shard waits if a disk is lost between the joint mark and the recorded end of the move, and the rest are no trusted quorum.
-It also waits if the move is aimed anew in that span, and most members restart before the log has the new aim.
+**A voter that lags, or has lost its disk,** has neither the demotion nor the move in its log, and still named the dead node. A candidate whose own log and topology leave a node out now awaits it only if most members name it.
+To bring the node back takes a majority. If all of those vote for a log that lacks the change, all have restarted since, and all name the node.
+
+**What remains,** by reading. The shard still waits for the dropped node if the move is aimed anew between its joint mark and its recorded end, and most members restart before the log has the new aim. That takes a second dead node.
 
 **Cost.** None.
 
 **Tests.** `store.electors.repair` runs the whole store with a member that stays dead, and demands a leader after restarts. It finds the bug when `dropped-member-is-awaited` puts it back.
-The store's other checks never demote. `ElectorsTest` has the case that must elect, and the move aimed three times, which must not.
+The store's other checks never demote. `ElectorsTest` has the cases that must elect, with and without an empty disk, and the move aimed three times, which must not.

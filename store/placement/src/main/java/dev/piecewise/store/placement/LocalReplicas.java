@@ -8,8 +8,10 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.store.ShardMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -42,6 +44,9 @@ final class LocalReplicas {
   private final TreeMap<Integer, ReplicaLifecycle.ListedInTopology> listed = new TreeMap<>();
 
   private final TreeSet<Integer> doubted = new TreeSet<>();
+
+  /** See {@link DirectoryGuestDetector}. */
+  private Optional<Integer> deadDirectoryGuest = Optional.empty();
 
   /** Those that it should lead come first, so that they are dealt evenly to its threads. */
   static List<Integer> wantedOn(int node, Topology topology) {
@@ -175,9 +180,20 @@ final class LocalReplicas {
     }
   }
 
-  private static ReplicaLifecycle.ListedInTopology listingOf(
-      ReplicaGroup group, Topology topology) {
-    List<Integer> electors = topology.remaining(group.electors());
+  Optional<Integer> deadDirectoryGuest() {
+    return deadDirectoryGuest;
+  }
+
+  /** Takes effect when the directory's replica is next listed. */
+  void setDeadDirectoryGuest(Optional<Integer> guest) {
+    deadDirectoryGuest = guest;
+  }
+
+  private ReplicaLifecycle.ListedInTopology listingOf(ReplicaGroup group, Topology topology) {
+    var electors = new ArrayList<>(topology.remaining(group.electors()));
+    if (group.id() == ReplicaGroup.DIRECTORY) {
+      electors.removeAll(deadDirectoryGuest.stream().toList());
+    }
     return group.destination().containsAll(electors)
         ? new ReplicaLifecycle.ListedInTopology(group.membersEpoch(), electors)
         : new ReplicaLifecycle.ListedInTopology(

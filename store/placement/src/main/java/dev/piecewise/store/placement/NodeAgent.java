@@ -115,6 +115,7 @@ public final class NodeAgent implements Machine<Object> {
   private final LocalReplicas localReplicas = new LocalReplicas();
   private final DependencyVerifier dependencyVerifier = new DependencyVerifier();
   private final RollbackDetector rollbackDetector = new RollbackDetector();
+  private final DirectoryGuestDetector guestDetector = new DirectoryGuestDetector();
 
   private Topology topology = Topology.NONE;
   private long durable = Topology.NONE.epoch();
@@ -246,7 +247,10 @@ public final class NodeAgent implements Machine<Object> {
             .ifPresent(changes -> adopt(changes, topologyTimelines, context));
         settle(context);
       }
-      case DirectoryProtocol.TopologyReply reply -> hear(reply.news(), context);
+      case DirectoryProtocol.TopologyReply reply -> {
+        guestDetector.hear(reply.node());
+        hear(reply.news(), context);
+      }
       case DirectoryProtocol.TopologyQuery(int node, long known) -> {
         var reply = new DirectoryProtocol.TopologyReply(context.self().node(), hearsay(known));
         context.send(DirectoryProtocol.HOST.at(node), reply);
@@ -378,6 +382,7 @@ public final class NodeAgent implements Machine<Object> {
         if (reportedTo == DirectoryProtocol.HEARSAY) {
           askAround(context);
         }
+        watchDirectoryGuest(context);
         context.setTimer(reminder, settings.tick());
       }
       default -> Machine.super.remind(reminder, context);
@@ -498,6 +503,7 @@ public final class NodeAgent implements Machine<Object> {
     if (localReplicas.admit(topology, context)) {
       ready = durable;
     }
+    localReplicas.setDeadDirectoryGuest(guestDetector.deadIn(topology, context.self().node()));
     localReplicas.tellOfRollback(context);
     if (!hasPassed() && restartCheck.hasPassed()) {
       passedAt = topology.epoch();
@@ -550,6 +556,15 @@ public final class NodeAgent implements Machine<Object> {
       if (node != context.self().node()) {
         context.send(DirectoryProtocol.HOST.at(node), hearsay(Topology.NONE.epoch()));
       }
+    }
+  }
+
+  private void watchDirectoryGuest(Context context) {
+    int self = context.self().node();
+    guestDetector.tick(reportedTo == DirectoryProtocol.HEARSAY, topology, self);
+    guestDetector.suspect().ifPresent(guest -> askForTopology(guest, context));
+    if (!guestDetector.deadIn(topology, self).equals(localReplicas.deadDirectoryGuest())) {
+      settle(context);
     }
   }
 

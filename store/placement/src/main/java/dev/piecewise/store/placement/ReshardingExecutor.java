@@ -255,16 +255,9 @@ final class ReshardingExecutor {
         : Optional.empty();
   }
 
-  /**
-   * A guest can know of a change that no member does only if most members' disks have gone back,
-   * unseen by their marks. Just one is done without, so that those which are can commit nothing by
-   * themselves.
-   */
   private Optional<Integer> deadGuestOf(ReplicaGroup move) {
-    return move.members().size() < 3
-        ? Optional.empty()
-        : topologyStore.draft().remaining(move.hosts()).stream()
-            .filter(node -> !move.members().contains(node) && nodeLiveness.isDead(node))
-            .findFirst();
+    return topologyStore.draft().remaining(move.dispensableGuests()).stream()
+        .filter(nodeLiveness::isDead)
+        .findFirst();
   }
 }

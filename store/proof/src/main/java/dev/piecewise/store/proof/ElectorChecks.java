@@ -37,11 +37,12 @@ final class ElectorChecks {
   private static final Bounds BOUNDS = Bounds.standard().inFlight(120);
   private static final Search ONWARDS = Search.deep(BOUNDS, 2_000, 6_000);
   private static final Search DEATH = Search.deep(BOUNDS.crashes(1), 50_000, 4);
+  private static final Search RESTARTS = Search.deep(BOUNDS.crashes(2), 60, 30);
 
   private ElectorChecks() {}
 
   static List<Check> all() {
-    return List.of(duringARepair(), withoutASpare(), duringASplit());
+    return List.of(duringARepair(), withoutASpare(), duringASplit(), directorysOwnMove());
   }
 
   private static Check duringARepair() {
@@ -89,6 +90,40 @@ final class ElectorChecks {
     return check("split", 3, VICTIM, List.of(split), sides, List.of(VICTIM), demoted);
   }
 
+  /** The newcomer dies before the directory's log has it, and the members then restart. */
+  private static Check directorysOwnMove() {
+    Predicate<View> isCopying =
+        view ->
+            taskOf(ReplicaGroup.DIRECTORY, view) instanceof ReplicaGroup.Moving
+                && directory(view).noneMatch(it -> it.members().includes(SPARE));
+    Stage abandoned =
+        new Stage("the directory's move has begun", isCopying, ONWARDS)
+            .then("the newcomer is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
+    var move = new TopologyChange.Move(ReplicaGroup.DIRECTORY, List.of(0, 1, SPARE));
+    return store("directory", 4, MEMBERS, List.of(move))
+        .finishes(
+            "the directory serves, unless a voter has died",
+            view ->
+                !dead(view).equals(List.of(SPARE))
+                    || directory(view).anyMatch(it -> it.members().includes(SPARE))
+                    || directory(view).filter(ReplicaStatus::trusted).count() == MEMBERS.size())
+        .search(abandoned.before(RESTARTS));
+  }
+
+  private static Check store(
+      String name, int nodes, List<Integer> directory, List<TopologyChange> changes) {
+    var sites =
+        new PlacementScenario(
+            PlacementScenario.of(nodes, directory, List.of(MEMBERS)).founding(), 1, 0);
+    return Check.named("store.electors." + name)
+        .of(ReshardingChecks.store(sites, PlacementScenario.CALM, RaftPieces.DEMOTING))
+        .within(
+            PlacementPieces.anyOperator(sites.nodes(), changes, 1)
+                .watchedBy("dead nodes", DeadNodes::new))
+        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.FOR_GOOD))
+        .patience(30_000);
+  }
+
   private static Check check(
       String name,
       int nodes,
@@ -97,16 +132,7 @@ final class ElectorChecks {
       List<Integer> shards,
       List<Integer> bearable,
       Stage start) {
-    var sites =
-        new PlacementScenario(
-            PlacementScenario.of(nodes, List.of(directory), List.of(MEMBERS)).founding(), 1, 0);
-    return Check.named("store.electors." + name)
-        .of(ReshardingChecks.store(sites, PlacementScenario.CALM, RaftPieces.DEMOTING))
-        .within(
-            PlacementPieces.anyOperator(sites.nodes(), changes, 1)
-                .watchedBy("dead nodes", DeadNodes::new))
-        .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.FOR_GOOD))
-        .patience(30_000)
+    return store(name, nodes, List.of(directory), changes)
         .finishes(
             "the survivors serve, unless a voter or yet another node has died",
             view ->
@@ -118,7 +144,7 @@ final class ElectorChecks {
                                     || isSplitting(view)
                                     || latest(view).shards().size() > 1)
                         .allMatch(shard -> serves(shard, view) || lacksAVoter(shard, view)))
-        .search(start.before(Search.deep(BOUNDS.crashes(2), 60, 30)));
+        .search(start.before(RESTARTS));
   }
 
   /** A state on the way to the restarts, and the search that finds it. */
@@ -164,6 +190,12 @@ final class ElectorChecks {
 
   private static Stream<ReplicaStatus> survivors(int shard, View view) {
     return StoreScenario.started(view, ReplicaGroup.nameOf(shard), SURVIVORS).stream()
+        .map(Replica::status);
+  }
+
+  private static Stream<ReplicaStatus> directory(View view) {
+    return StoreScenario.started(view, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), MEMBERS)
+        .stream()
         .map(Replica::status);
   }
 

@@ -178,12 +178,11 @@ final class Election {
   private boolean mayHaveBeenOutgrown() {
     return restsOnDisksAlone()
         && !(self.isListed()
-            && voters().stream()
-                .allMatch(
-                    it ->
-                        it.listed()
-                            && Electors.allAgree(
-                                it.hosts(), log.members(), inFavour::containsKey)));
+            && voters().stream().allMatch(ReplicaIncarnation::listed)
+            && Electors.allAgree(
+                Electors.namedBy(voters(), self, log.members()),
+                log.members(),
+                inFavour::containsKey));
   }
 
   private boolean restsOnDisksAlone() {

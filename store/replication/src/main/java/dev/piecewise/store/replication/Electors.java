@@ -1,6 +1,7 @@
 package dev.piecewise.store.replication;
 
 import dev.piecewise.store.contracts.log.Log;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -25,6 +26,32 @@ final class Electors {
         .filter(
             node -> holdsLatestMove ? members.voters().contains(node) : !members.isDemoted(node))
         .toList();
+  }
+
+  /**
+   * The nodes that a candidate must hear. A voter that lags or has lost its log names one that the
+   * candidate knows to be left out. To bring that node back takes a majority, all of which would
+   * since have forgotten it, and would name it too.
+   */
+  static List<Integer> namedBy(
+      Collection<ReplicaIncarnation> voters, ReplicaState candidate, Membership members) {
+    List<Integer> own = candidate.electors();
+    return voters.stream()
+        .flatMap(voter -> voter.hosts().stream())
+        .distinct()
+        .filter(
+            node ->
+                own.contains(node)
+                    || !candidate.hosts().contains(node)
+                    || members.hasMajority(member -> mayName(member, node, voters)))
+        .toList();
+  }
+
+  /** A member that has not voted may be one of that majority. */
+  private static boolean mayName(int member, int node, Collection<ReplicaIncarnation> voters) {
+    return voters.stream()
+        .filter(voter -> voter.node() == member)
+        .allMatch(voter -> voter.hosts().contains(node));
   }
 
   /** Whether all that some replica names agree, but for one that these members have demoted. */

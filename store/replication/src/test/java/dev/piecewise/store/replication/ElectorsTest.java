@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ElectorsTest {
@@ -36,6 +37,19 @@ class ElectorsTest {
 
     assertThat(group.node(2).applied).containsExactly("confirmed");
     assertThat(TWO).noneMatch(id -> group.node(id).status().elected());
+  }
+
+  @Test
+  void aDroppedNodeIsNotAwaitedOnTheWordOfOneEmptyDisk() {
+    moveTo(TWO, 1);
+    group.leader().orElseThrow().propose("confirmed", 1);
+    group.node(2).cutOff = true;
+    group.node(1).restore(new DrivenGroup.Backup(Map.of(), List.of()));
+
+    restartTwoInMove(1);
+
+    assertThat(group.node(0).status().elected()).isTrue();
+    assertThat(group.node(0).applied).containsExactly("confirmed");
   }
 
   /** B286. A restarted voter may have forgotten the promotion. */

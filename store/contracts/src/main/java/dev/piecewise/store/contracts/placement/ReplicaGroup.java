@@ -105,6 +105,17 @@ public record ReplicaGroup(
         : members;
   }
 
+  /**
+   * The guests of which an election may do without one. A guest can know of a change that no member
+   * does only if most members' disks have gone back, unseen by their marks. Two could commit by
+   * themselves.
+   */
+  public List<Integer> dispensableGuests() {
+    return members.size() >= 3 && task.orElse(null) instanceof Moving moving
+        ? moving.guests()
+        : List.of();
+  }
+
   /** The members that it will have, if all goes well. */
   public List<Integer> destination() {
     return task.orElse(null) instanceof Moving moving ? moving.to() : members;

@@ -11,6 +11,7 @@ import dev.piecewise.store.placement.DirectoryRows;
 import dev.piecewise.store.placement.NodeAgent;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -52,6 +53,13 @@ final class NodeAgentRules implements StepRules {
         });
   }
 
+  /** Only the sole guest of the directory's own move may be given up by a host. */
+  private static List<Integer> indispensable(ReplicaGroup group) {
+    return group.id() == ReplicaGroup.DIRECTORY && group.dispensableGuests().size() == 1
+        ? group.members()
+        : group.electors();
+  }
+
   private void checkNotice(Transition step, int id, ReplicaLifecycle.Notice notice) {
     step.require(!leaving.contains(id), "a replica that is leaving is told nothing", id, notice);
     switch (notice) {
@@ -77,7 +85,7 @@ final class NodeAgentRules implements StepRules {
                       it ->
                           listing
                               .hosts()
-                              .containsAll(durableTopology(step).remaining(it.electors())))
+                              .containsAll(durableTopology(step).remaining(indispensable(it))))
                   .isPresent(),
               "a replica is listed only as the durable topology lists it",
               id,
