@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,8 @@ final class DataFolder implements AutoCloseable {
   private FileChannel lock;
   private Scrubber scrubber;
   private volatile DiskWatchdog watchdog;
+  private final AtomicLong probeProgress = new AtomicLong();
+  private volatile boolean probeAwaitsLog;
   private volatile boolean replicated;
   private volatile boolean verified;
   private boolean warned;
@@ -186,11 +189,15 @@ final class DataFolder implements AutoCloseable {
 
   void startMonitoring() {
     scrubber = new Scrubber(this::scrub, nodeHealth::fail);
-    watchdog = new DiskWatchdog(this::probe, PROBE_PERIOD);
+    watchdog = new DiskWatchdog(this::probe, probeProgress::get, PROBE_PERIOD);
   }
 
   boolean isHung() {
     return watchdog != null && watchdog.isHung();
+  }
+
+  boolean isStalled() {
+    return watchdog != null && watchdog.isStalled();
   }
 
   /**
@@ -200,13 +207,16 @@ final class DataFolder implements AutoCloseable {
   private void probe() throws IOException, InterruptedException {
     lock.write(ByteBuffer.allocate(1), 0);
     lock.force(false);
+    probeProgress.incrementAndGet();
     DiskStore sharedLog = stores.get(StorageKind.SHARED_LOG);
     if (sharedLog != null) {
       var synced = new CountDownLatch(1);
-      sharedLog.sync(synced::countDown);
+      probeAwaitsLog = true;
+      sync(StorageKind.SHARED_LOG, synced::countDown);
       while (!synced.await(1, TimeUnit.SECONDS) && !nodeHealth.hasEnded()) {
         // A log that has failed or closed never answers.
       }
+      probeAwaitsLog = false;
     }
   }
 
@@ -273,7 +283,17 @@ final class DataFolder implements AutoCloseable {
   }
 
   void sync(StorageKind storageKind, Runnable done) {
-    stores.get(storageKind).sync(done);
+    stores
+        .get(storageKind)
+        .sync(
+            () -> {
+              // The log may be on another volume, so it says nothing of a probe that waits for the
+              // lock file.
+              if (probeAwaitsLog && storageKind == StorageKind.SHARED_LOG) {
+                probeProgress.incrementAndGet();
+              }
+              done.run();
+            });
   }
 
   void awaitSync(StorageKind storageKind) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,10 @@ import org.slf4j.LoggerFactory;
  * Notices a disk that neither finishes writes nor fails them. It makes a small synced write of its
  * own every second, so an idle node notices too. It only reports, to operators and to any machine
  * that asks.
+ *
+ * <p>A probe waits for up to three syncs in a row, so it is also overdue on a disk that is merely
+ * slow. Machines give a disk up only once it has <em>stalled</em>: not one of those syncs has
+ * ended.
  */
 final class DiskWatchdog implements AutoCloseable {
   /** Returns once a write has been synced. It may block for ever. */
@@ -29,14 +34,24 @@ final class DiskWatchdog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("disk-watchdog").factory());
   private final Probe probe;
+  private final LongSupplier progress;
   private volatile boolean hung;
+
+  /** The progress that last stood still for too long. */
+  private volatile long stalledAt = -1;
 
   // The timer's own. The probe runs on another thread, since it may never return.
   private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private long startedNanos;
   private int periodsWaited;
+  private long progressSeen;
+  private int periodsWithoutProgress;
 
-  DiskWatchdog(Probe probe, Duration period) {
+  /**
+   * @param progress counts the syncs that have ended, of those for which probes have waited
+   */
+  DiskWatchdog(Probe probe, LongSupplier progress, Duration period) {
+    this.progress = progress;
     this.probe = probe;
     var _ = timer.scheduleWithFixedDelay(this::look, 0, period.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -45,7 +60,22 @@ final class DiskWatchdog implements AutoCloseable {
     return hung;
   }
 
+  boolean isStalled() {
+    return hung && stalledAt == progress.getAsLong();
+  }
+
+  private void lookAtProgress() {
+    long now = progress.getAsLong();
+    if (running.isDone() || now != progressSeen) {
+      progressSeen = now;
+      periodsWithoutProgress = 0;
+    } else if (++periodsWithoutProgress == PATIENCE_PERIODS) {
+      stalledAt = now;
+    }
+  }
+
   private void look() {
+    lookAtProgress();
     long waitedSeconds = Duration.ofNanos(System.nanoTime() - startedNanos).toSeconds();
     if (running.isDone()) {
       if (hung) {

@@ -249,7 +249,7 @@ final class MachineInstance implements Context {
 
   @Override
   public boolean isDiskHung() {
-    return nodeServices.folder().isHung();
+    return nodeServices.folder().isStalled();
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.piecewise.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -12,7 +15,7 @@ class DiskWatchdogTest {
   @Timeout(60)
   void aDiskHangsFromWhenAWriteIsOverdueUntilItEnds() throws InterruptedException {
     var writesAllowed = new Semaphore(2);
-    try (var watchdog = new DiskWatchdog(writesAllowed::acquire, PERIOD)) {
+    try (var watchdog = new DiskWatchdog(writesAllowed::acquire, () -> 0, PERIOD)) {
       while (!watchdog.isHung()) {
         Thread.sleep(PERIOD);
       }
@@ -20,6 +23,32 @@ class DiskWatchdogTest {
       while (watchdog.isHung()) {
         Thread.sleep(PERIOD);
       }
+    }
+  }
+
+  /** B431. */
+  @Test
+  @Timeout(60)
+  void aSlowDiskHasStalledOnlyWhileNoSyncEnds() throws InterruptedException {
+    var writesAllowed = new Semaphore(0);
+    var syncs = new AtomicLong();
+    var pace = new AtomicLong(1);
+    try (var watchdog =
+        new DiskWatchdog(writesAllowed::acquire, () -> syncs.addAndGet(pace.get()), PERIOD)) {
+      while (!watchdog.isHung()) {
+        Thread.sleep(PERIOD);
+      }
+      assertThat(watchdog.isStalled()).isFalse();
+
+      pace.set(0);
+      while (!watchdog.isStalled()) {
+        Thread.sleep(PERIOD);
+      }
+
+      pace.set(1);
+      assertThat(watchdog.isStalled()).isFalse();
+    } finally {
+      writesAllowed.release();
     }
   }
 }
