@@ -173,11 +173,11 @@ final class ReplicaState {
   }
 
   /**
-   * Whether suspects count only if they have elected it. A leader that has kept running must stand
+   * Whether suspects count only if they have elected it. A leader that needs others must stand
    * again, since only an election compares its log with those of the other shards.
    */
   boolean needsElectionToCountSuspects() {
-    return isShard() && isTrusted() && !forced;
+    return isShard() && !forced;
   }
 
   /** The nodes that the topology says the log may count on. */

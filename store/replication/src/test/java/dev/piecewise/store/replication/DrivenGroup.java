@@ -212,7 +212,7 @@ final class DrivenGroup {
     }
 
     /** Does for the owner what a host does, in one round. */
-    private void askToCorroborate() {
+    void askToCorroborate() {
       for (LogDependency logDependency : awaited) {
         cited.answers.clear();
         cited.nodes.stream()

@@ -211,6 +211,32 @@ class LogDependenciesTest {
     assertThat(citer.node(0).status().uncorroborated()).isNotEmpty();
   }
 
+  /** B432. It is cut off as it wins, so it has yet to be cleared when its voters restart. */
+  @Test
+  void soIsALeaderThatIsStillASuspect() {
+    DrivenGroup.Node leader = citer.node(0);
+    List<DrivenGroup.Node> others = List.of(citer.node(1), citer.node(2));
+    others.forEach(DrivenGroup.Node::hangDisk);
+    leader.boot();
+    citer.settle();
+    leader.askToCorroborate();
+    var votes = new ArrayList<Runnable>();
+    citer.delayed = votes;
+    leader.cutOff = true;
+    others.forEach(DrivenGroup.Node::releaseDisk);
+    citer.delayed = null;
+    votes.forEach(Runnable::run);
+    citer.settle();
+    assertThat(leader.status()).matches(it -> it.elected() && !it.trusted());
+
+    putTheVoterBack();
+    others.forEach(DrivenGroup.Node::boot);
+    leader.cutOff = false;
+    citer.run();
+
+    assertThat(citer.leader()).isEmpty();
+  }
+
   @Test
   void whatWasCorroboratedBeforeALongWaitIsAskedAgain() {
     citer.node(2).cutOff = true;
