@@ -2,14 +2,20 @@
 
 **Found by** an independent test. A node was paused for 7 s, and 10 of the 16 calls for which redis-py raised `TryAgainError` had committed.
 
-**Cause.** redis-py had sent each again, unseen. The node refused those copies for the pause, without a look at their ids.
+**Cause.** redis-py had sent each again, unseen, and the node refused those copies. On the wire that is true: `-TRYAGAIN` says that this request had no effect, and may follow `+COMMITTED`. But the caller had made one call, and took the word to be about that.
 
-**Fix.** When the coordinator refuses a `TXN`, `RefusalLookUps` asks for its id's outcome, within the same 2 s. If there is one, the client gets `-INDOUBT`. It also does if the look-up fails where copies are likeliest: within 2 s of a pause, and while the node starts.
+**Fix.** A connection that opens with a library's handshake (`ClientLibrary`) gets `-INDOUBT` for every refused `TXN`, as a forwarded one always has. The socket does this to each reply, so it covers every cause: a pause, a start, a cut, a lost lease, shedding and a shard that is away. A program that writes to the socket itself knows of each copy, and still gets `-TRYAGAIN`. The Java client treats both words alike, and sends the same id again.
 
-**Still open.** A node that is cut off, sheds the connection, or cannot reach the id's shard at another time says `-TRYAGAIN` without having looked. It has no way to look, or no time, and it is promised to refuse there with that very word. So two promises conflict, and the manual says to send the same id again.
+**What failed.** The first fix looked up the id of each refused `TXN`. It is deleted.
 
-**Not chosen.** Answering every refused `TXN` with `-INDOUBT` closes that gap. But it breaks those promises, and no client could learn any more that a payment was not made.
+- A node that is cut off or shedding cannot look, and still said `-TRYAGAIN`.
+- A look that finds nothing proves nothing, since the earlier copy may be under way through another node.
+- Each look took up to 0.3 s, and those between plain writes ran one after another. After a pause, replies came up to 5.6 s late, which is [B249](bug-249-pipeline-outlasts-its-timer.md) again.
 
-**Cost.** A read for each such refusal, which comes up to 0.3 s later. A first copy may now get `-INDOUBT` too. After a pause of 22 s under load, the outside check of the promises counted 1,439 of 4,781 commands as run, since it takes any reply but a refusal for that. Those that it showed were such `TXN`s.
+**Why no rule can do more.** A node that is cut off cannot tell a new id from one that has committed elsewhere: it gets the same bytes. So it either says `-TRYAGAIN` to some committed ids, or to no `TXN` at all. It is promised to refuse at once, with that word. It is also promised that `TXN` is safe with any settings of a library. Both can hold only where the caller sees every copy. For libraries, the right answer goes before the word.
 
-**Test.** `RefusalLookUpsTest`.
+**Cost.** A library's caller no longer learns from a refusal that a payment was not made. `UNTIL` and `-EXPIRED` tell that of all copies.
+
+**Still open.** Whatever resends unseen and has no handshake equals a bare socket: a proxy, or redis-py set to RESP2 and to give no name. The known issue `replication/cut-off-node-says-tryagain.py` shows what it is told.
+
+**Tests.** `UnseenCopiesTest`, and with the real ioredis, `DefaultSettingsTest.norDoesAPipelineOfIoredis`.

@@ -1,13 +1,11 @@
-# B346: a nameless client that opens with PING is taken for Redisson
-
-**Open.**
+# B346: a nameless client that opened with PING was taken for Redisson
 
 **Found by** an independent test of the fix of B249. node-redis 4.5 called `ping()`, and then sent 8,000 transactions at once. 7,823 were refused. Before that fix, none was.
 
-**Cause.** Redisson gives no name, so `ClientTimer` knows it by its opening `PING`, and refuses what has not run 2.25 s after its arrival. Another nameless client may open with the same bytes.
+**Cause.** Redisson gives no name, so it was known by its opening `PING`.
 
-**Why it stays.** We know of no narrower sign that Redisson gives under all its settings, and none was tried. A Redisson that is missed runs writes twice, while a client that is mistaken for it only gets truthful refusals. So the old bug was worse.
+**Fix.** It is known by two. `BaseConnectionHandler` sends the first. Its reply starts `PingConnectionHandler` on the same thread, which sends the second before the pool has the connection. One setting turns on both, so no Redisson that was recognised is missed now. A stand-in server saw both on all 51 connections of Redisson 4.8, of which 26 followed a break. A `PING` that is refused does not count, so a program may poll until the node is ready.
 
-**To avoid it,** send `CLIENT SETINFO LIB-NAME`, or a data command before the first `PING`.
+**What remains.** A nameless program that has a `PONG` and pings again, before any data command, sends just what Redisson does. No server can tell them apart. It gets truthful refusals, where a missed Redisson would run writes twice. `CLIENT SETINFO LIB-NAME` avoids that.
 
-**Test.** The known issue `clients/ping-makes-bulk-load-refused.py`, which is expected to fail.
+**Test.** `ClientTimerTest.anyOtherIsNotRefusedForItsLength`. `DefaultSettingsTest` shows that the real Redisson is still recognised.

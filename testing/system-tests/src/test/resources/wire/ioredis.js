@@ -43,7 +43,8 @@ async function main([port, otherPort, pid]) {
 
   const errors = (await abandoned).map(([error]) => error?.message.split(' ')[0]);
   assert.equal(await insist(() => other.get('k')), 'new');
-  assert.deepEqual(errors, ['REFUSED', 'TRYAGAIN']);
+  assert.deepEqual(errors, ['REFUSED', 'INDOUBT']);
+  assert.equal(await insist(() => other.call('TXN.STATUS', 't')), 'UNKNOWN');
   assert.equal(await insist(() => client.call('TXN', 't', 'SET', 'k', 'old')), 'COMMITTED');
 
   await Promise.all([client.quit(), other.quit()]);

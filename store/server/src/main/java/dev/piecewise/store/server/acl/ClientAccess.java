@@ -282,10 +282,8 @@ public final class ClientAccess {
       return Optional.empty();
     } else if (table != UserTable.UNKNOWN) {
       return Optional.of(NOT_LOGGED_IN);
-    } else if (request instanceof Call.Concurrent(Command command)) {
-      // It may be the copy of one that committed before the restart, and nobody may look yet.
-      return Optional.of(
-          command instanceof Command.RunOnce ? ErrorReplies.IN_DOUBT : ErrorReplies.TRY_AGAIN);
+    } else if (request instanceof Call.Concurrent) {
+      return Optional.of(ErrorReplies.TRY_AGAIN);
     }
     // Were MULTI refused, the commands behind it might run one by one.
     boolean isHarmless =

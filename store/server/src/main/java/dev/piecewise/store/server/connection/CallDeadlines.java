@@ -25,9 +25,6 @@ final class CallDeadlines {
   private static final List<RespReply> FAILURES =
       List.of(ErrorReplies.REFUSED, ErrorReplies.TRY_AGAIN, ErrorReplies.IN_DOUBT);
 
-  /** Less than a write has to learn its outcome once it is withdrawn. */
-  private static final long LOOK_UP_MILLIS = 300;
-
   /** Calls that arrived together, and have no reply. */
   private static final class Arrival {
     final long millis;
@@ -119,23 +116,10 @@ final class CallDeadlines {
     if (arrivals.getFirst().millis < pausedUntilMillis) {
       return Store.Request.EXPIRED;
     }
-    long inTurnMillis = inTurnMillis(earlierCalls);
+    long inTurnMillis = oldestSinceMillis + (1 + earlierCalls) * settings.callMillis();
     return hasAJob
         ? Math.min(inTurnMillis, dueMillisOf(arrivalBehind(earlierCalls)))
         : inTurnMillis;
-  }
-
-  /** The same for the look-up of a TXN's id that follows its refusal. That may follow a pause. */
-  long ofLookUp(long earlierCalls) {
-    long ownMillis = behind(earlierCalls);
-    return LOOK_UP_MILLIS
-        + Math.min(
-            nowMillis + settings.callMillis(),
-            ownMillis == Store.Request.EXPIRED ? inTurnMillis(earlierCalls) : ownMillis);
-  }
-
-  private long inTurnMillis(long earlierCalls) {
-    return oldestSinceMillis + (1 + earlierCalls) * settings.callMillis();
   }
 
   int broughtForward() {

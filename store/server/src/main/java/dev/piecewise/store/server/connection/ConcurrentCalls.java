@@ -100,10 +100,6 @@ final class ConcurrentCalls {
     return tag - first;
   }
 
-  Call callOf(long tag) {
-    return byTag.get(tag).call;
-  }
-
   long tagAt(long place) {
     return first + place;
   }

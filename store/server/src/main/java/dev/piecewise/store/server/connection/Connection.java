@@ -67,21 +67,6 @@ public final class Connection implements Machine<Object> {
         + (connectionJob instanceof SingleCallJobs.AllKeys keys ? keys.heldBytes() : 0);
   }
 
-  /** If the tag is that of a TXN, asks for the outcome of its id under the same tag. */
-  public boolean lookUpId(long tag, Context context) {
-    if (tag == JOB_TAG
-        || !(concurrent.callOf(tag) instanceof Call.Concurrent(Command.RunOnce once))) {
-      return false;
-    }
-    deadlines.advanceTo(context.elapsedMillis());
-    long deadline = deadlines.ofLookUp(concurrent.placeOf(tag));
-    context.send(
-        coordinator,
-        new Store.Request(
-            context.self(Store.CLIENT), tag, new Command.Status(once.id()), true, deadline));
-    return true;
-  }
-
   /** What the coordinator has yet to hear of the requests that were open when a call failed. */
   public Optional<Store.EarlierDeadlines> takeEarlierDeadlines(Context context) {
     long firstTag = concurrent.tagAt(deadlines.broughtForward());

@@ -100,7 +100,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final RequestBacklog requestBacklog = new RequestBacklog();
   private final UnparsedInput unparsedInput = new UnparsedInput();
 
-  private final ClientTimer timer = new ClientTimer();
+  private final ClientLibrary library = new ClientLibrary();
+  private final ClientTimer timer = new ClientTimer(library);
   private final Supplier<ClientShare> share;
 
   private boolean inputEnded;
@@ -258,8 +259,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           } else if (requestBacklog.isShedding()
               && screened.request() instanceof Call call
               && call.mayOverlap()) {
-            requestBacklog.refuse(Refusal.of(call));
-            noteRefusals(words, Refusal.of(call), 1);
+            requestBacklog.refuse(Refusal.of(call, library));
+            noteRefusals(words, Refusal.of(call, library), 1);
           } else {
             add(words, screened, RequestReader.weight(words));
           }
@@ -276,18 +277,20 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Parsing would be most of a refusal's cost, and a backlog comes round ten times a second. */
   private RespRequest nextToParse(ByteBuf in) {
     if (requestBacklog.isShedding()) {
-      int[] counts = new int[Refusal.ALL.size()];
+      int[] counts = new int[Refusal.USUAL.size()];
       reader.skipAllOf(
           Refusal.USUAL_COMMANDS,
           in,
           kind -> {
             counts[kind]++;
-            requestBacklog.refuse(Refusal.ALL.get(kind));
+            requestBacklog.refuse(Refusal.USUAL.get(kind).to(library));
           });
       for (int kind = 0; kind < counts.length; kind++) {
         if (counts[kind] > 0) {
           noteRefusals(
-              List.of(Refusal.USUAL_COMMANDS.get(kind)), Refusal.ALL.get(kind), counts[kind]);
+              List.of(Refusal.USUAL_COMMANDS.get(kind)),
+              Refusal.USUAL.get(kind).to(library),
+              counts[kind]);
         }
       }
     }
@@ -338,7 +341,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void add(List<Bytes> words, ScreenedRequest screened, long bytes) {
     clientSession.requests().received(words, screened.request());
-    timer.note(words, screened.request());
+    library.note(words, screened.request());
+    timer.note(screened.request());
     requestBacklog.add(screened, bytes);
     saidGoodbye = screened.request() instanceof ParsedRequest.Goodbye;
   }
@@ -547,7 +551,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         shared.mayServe().getAsBoolean() && shared.holdsLease().getAsBoolean()
             ? given
             : UnconfirmedReplies.inPlaceOf(given, oldest.request);
-    RespReply shown = clientSession.access().shown(oldest.screened, respReply);
+    RespReply shown =
+        clientSession
+            .access()
+            .shown(oldest.screened, Refusal.inPlaceOf(respReply, oldest.request, library));
     clientSession.requests().answered(shown);
     List<Refusal> refusals = requestBacklog.answered(respReply);
     if (requestBacklog.isEmpty() && !requestBacklog.isInsideMulti()) {

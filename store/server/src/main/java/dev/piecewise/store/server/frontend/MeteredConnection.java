@@ -21,7 +21,6 @@ final class MeteredConnection implements Machine<Object> {
   private final PauseDetector pauses;
   private final BooleanSupplier canServe;
   private final ClientAccess access;
-  private final RefusalLookUps lookUps;
   private final Ref<Store.Departure> coordinator;
   private long reportedBytes;
   private long expiredUntilMillis = PauseDetector.NO_PAUSE;
@@ -33,14 +32,12 @@ final class MeteredConnection implements Machine<Object> {
       PauseDetector pauses,
       BooleanSupplier canServe,
       ClientAccess access,
-      RefusalLookUps lookUps,
       Ref<Store.Departure> coordinator) {
     this.canServe = canServe;
     this.pauses = pauses;
     this.connection = connection;
     this.channel = channel;
     this.access = access;
-    this.lookUps = lookUps;
     this.coordinator = coordinator;
   }
 
@@ -64,11 +61,7 @@ final class MeteredConnection implements Machine<Object> {
       expiredUntilMillis = untilMillis;
       connection.receive(new SocketProtocol.Paused(untilMillis), context);
     }
-    if (message instanceof Store.Reply reply) {
-      lookUps.filter(reply, connection, context).ifPresent(it -> connection.receive(it, context));
-    } else {
-      connection.receive(message, context);
-    }
+    connection.receive(message, context);
     connection
         .takeEarlierDeadlines(context)
         .ifPresent(earlier -> context.send(coordinator.as(Store.DEADLINES), earlier));

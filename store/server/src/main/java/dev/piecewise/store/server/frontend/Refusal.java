@@ -1,8 +1,10 @@
 package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.resp.RespReply;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,12 +12,13 @@ import java.util.List;
 /** A socket's reply to a request beyond its share. There may be a million of these a second. */
 enum Refusal {
   OF_A_TRANSACTION("txn", ErrorReplies.TRY_AGAIN),
+  OF_A_POSSIBLE_COPY("txn", ErrorReplies.IN_DOUBT),
   OF_A_READ("get", ErrorReplies.REFUSED);
 
-  static final List<Refusal> ALL = List.of(values());
+  static final List<Refusal> USUAL = List.of(OF_A_TRANSACTION, OF_A_READ);
 
   /** In the same order, the commands that are refused by their names alone. */
-  static final List<Bytes> USUAL_COMMANDS = ALL.stream().map(it -> Bytes.of(it.command)).toList();
+  static final List<Bytes> USUAL_COMMANDS = USUAL.stream().map(it -> Bytes.of(it.command)).toList();
 
   private final String command;
   private final String text;
@@ -29,8 +32,27 @@ enum Refusal {
     this.line = Bytes.of("-" + text + "\r\n");
   }
 
-  static Refusal of(Call call) {
-    return call instanceof Call.Concurrent ? OF_A_TRANSACTION : OF_A_READ;
+  static Refusal of(Call call, ClientLibrary library) {
+    if (onlyAsks(call)) {
+      return OF_A_TRANSACTION;
+    }
+    return call instanceof Call.Concurrent ? OF_A_TRANSACTION.to(library) : OF_A_READ;
+  }
+
+  /** The same rule as {@link #to}, for the reply to a request that was not shed. */
+  static RespReply inPlaceOf(RespReply reply, ParsedRequest request, ClientLibrary library) {
+    return reply.equals(ErrorReplies.TRY_AGAIN) && !onlyAsks(request)
+        ? OF_A_TRANSACTION.to(library).problem()
+        : reply;
+  }
+
+  private static boolean onlyAsks(ParsedRequest request) {
+    return request instanceof Call.Concurrent(Command.Status _);
+  }
+
+  /** A TXN is in doubt if an earlier copy may have committed, unknown to the caller. */
+  Refusal to(ClientLibrary library) {
+    return this == OF_A_TRANSACTION && library.mayResendUnseen() ? OF_A_POSSIBLE_COPY : this;
   }
 
   RespReply.Problem problem() {

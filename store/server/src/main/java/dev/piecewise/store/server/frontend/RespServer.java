@@ -15,7 +15,6 @@ import dev.piecewise.store.server.connection.Connection;
 import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.monitor.Monitor;
-import dev.piecewise.store.server.monitor.Readiness;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -42,9 +41,6 @@ public final class RespServer implements AutoCloseable {
 
   /** How many connections beyond the limit are given a moment to ask for the node's status. */
   private static final int MOST_OVERFLOWING = 64;
-
-  /** For so long after a pause, a refused TXN may be a copy that was sent because of it. */
-  private static final long COPIES_AFTER_PAUSE_MILLIS = 2_000;
 
   private final Semaphore overflowing = new Semaphore(MOST_OVERFLOWING);
   private final Node node;
@@ -188,15 +184,13 @@ public final class RespServer implements AutoCloseable {
         node.attach(
             coordinator,
             Map.of(Connection.MEMORY, builtValues),
-            self ->
+            _ ->
                 new MeteredConnection(
                     new Connection(socket, coordinator, ConnectionSettings.STANDARD),
                     client,
                     pauses,
-                    this::canServe,
+                    () -> monitor.outage().isEmpty() && shared.holdsLease().getAsBoolean(),
                     clientSession.access(),
-                    new RefusalLookUps(
-                        () -> needToLookUp(shareOf(self.as(Store.CLIENT), coordinator))),
                     coordinator.as(Store.DEPARTURES)),
             SocketProtocol.CONNECTION,
             Store.CLIENT);
@@ -214,32 +208,16 @@ public final class RespServer implements AutoCloseable {
               node.stop(socket, () -> clientRegistry.release(client));
             });
 
-    Supplier<ClientShare> share = () -> shareOf(asker, coordinator);
+    Supplier<ClientShare> share =
+        () ->
+            node.inspectNow(coordinator, Coordinator.class)
+                .map(it -> it.shareOf(asker))
+                .orElse(ClientShare.UNLIMITED);
     client
         .pipeline()
         .addLast(
             new ClientSocket(
                 client, clientSession, shared, share, input -> node.send(connection, input)));
-  }
-
-  private ClientShare shareOf(Ref<Store.Reply> asker, Ref<Store.Request> coordinator) {
-    return node.inspectNow(coordinator, Coordinator.class)
-        .map(it -> it.shareOf(asker))
-        .orElse(ClientShare.UNLIMITED);
-  }
-
-  private boolean canServe() {
-    return monitor.outage().isEmpty() && shared.holdsLease().getAsBoolean();
-  }
-
-  private RefusalLookUps.Need needToLookUp(ClientShare share) {
-    if (pauses.pausedUntilMillis() > pauses.nowMillis() - COPIES_AFTER_PAUSE_MILLIS
-        || monitor.readiness() == Readiness.STARTING) {
-      return RefusalLookUps.Need.ALWAYS;
-    }
-    return canServe() && !share.isShed()
-        ? RefusalLookUps.Need.IF_POSSIBLE
-        : RefusalLookUps.Need.NONE;
   }
 
   private void overflow(Channel client) {

@@ -15,7 +15,8 @@ class ClientTimerTest {
   private final VirtualClient client = new VirtualClient();
 
   @ParameterizedTest
-  @ValueSource(strings = {"PING", "SELECT 0; PING", "CLIENT SETINFO LIB-NAME go-redis(,go1.24)"})
+  @ValueSource(
+      strings = {"PING; PING", "SELECT 0; PING; PING", "CLIENT SETINFO LIB-NAME go-redis(,go1.24)"})
   void aPipelineThatIsTimedAsAWholeEndsInTime(String opening) {
     open(opening);
     client.sendBytes(WRITES);
@@ -30,6 +31,7 @@ class ClientTimerTest {
   @ValueSource(
       strings = {
         "SELECT 0",
+        "PING", // B346.
         "PING; CLIENT SETINFO LIB-NAME Lettuce",
         "CLIENT SETINFO LIB-NAME jedis; PING",
         "CLIENT SETINFO LIB-NAME redis-py"
@@ -59,7 +61,7 @@ class ClientTimerTest {
   /** B345. */
   @Test
   void aFewLargeValuesAreNotTakenForManyCommands() {
-    open("PING");
+    open("PING; PING");
     String large = "*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$100000\r\n" + "v".repeat(100_000) + "\r\n";
     for (int sent = 0; sent < 300; sent++) {
       client.sendBytes(large);
@@ -75,7 +77,7 @@ class ClientTimerTest {
   /** B355. Redisson may need 1.5 s to read so many. */
   @Test
   void refusalsComeInTimeForTheClientToReadThem() {
-    open("PING");
+    open("PING; PING");
     for (int read = 0; read < 50; read++) {
       client.sendBytes("*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n".repeat(1_000));
     }

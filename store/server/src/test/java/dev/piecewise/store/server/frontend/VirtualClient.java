@@ -37,7 +37,6 @@ final class VirtualClient {
   final List<String> replies = new ArrayList<>();
 
   ClientShare share = ClientShare.UNLIMITED;
-  RefusalLookUps.Need lookUps = RefusalLookUps.Need.NONE;
   long nowMillis;
   int refusedByCoordinator;
 
@@ -83,7 +82,6 @@ final class VirtualClient {
             pauses,
             () -> true,
             session.access(),
-            new RefusalLookUps(() -> lookUps),
             coordinator.as(Store.DEPARTURES));
     channel.freezeTime();
     channel
