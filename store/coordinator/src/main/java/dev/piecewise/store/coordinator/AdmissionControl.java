@@ -63,6 +63,9 @@ final class AdmissionControl {
   /** Those of them that may have room. */
   private final Deque<Integer> toRecheck = new ArrayDeque<>();
 
+  /** Whether the last tick found that the queue of transactions stands still. */
+  private boolean seeksOldest;
+
   private int permitsOfAShard;
   private int lookUps;
   private int admittedWeight;
@@ -179,7 +182,26 @@ final class AdmissionControl {
     OpenRequest open = nextFrom(reads, context);
     open = open != null ? open : nextFrom(sweeps, context);
     open = open != null ? open : nextFrom(forwards, context);
-    return open != null ? open : nextFrom(transactions, context);
+    open = open != null ? open : nextFrom(transactions, context);
+    return open != null ? open : nextOldest(context);
+  }
+
+  /**
+   * What comes from a shard's queue takes its permit without waiting, so one pipeline can keep the
+   * window full for as long as it lasts. Each client's oldest request passes such pipelines.
+   */
+  private OpenRequest nextOldest(Context context) {
+    while (seeksOldest
+        && admittedWeight < limits.admittedWeight()
+        && transactions.hasRoomForAnOldest()
+        && transactions.giveTurnTo(deadlines::isOldest)) {
+      OpenRequest open = offerToShards(dequeue(transactions), context);
+      if (open != null) {
+        return open;
+      }
+    }
+    seeksOldest = false;
+    return null;
   }
 
   /** Or those who are still there would wait behind work that is done for nobody. */
@@ -232,7 +254,7 @@ final class AdmissionControl {
       if (open.permits.get(index).shard == shard) {
         AdmissionWindow window = open.permits.remove(index);
         window.noteVote(ticks <= longestWaitTicks(), mostPermitsOf(window, context));
-        release(window);
+        release(window, open);
         return;
       }
     }
@@ -262,7 +284,7 @@ final class AdmissionControl {
       for (AdmissionWindow window : open.permits) {
         if (window.isForAShard()) {
           window.noteVote(false, mostPermitsOf(window, context));
-          release(window);
+          release(window, open);
         }
       }
       open.permits.removeIf(AdmissionWindow::isForAShard);
@@ -304,7 +326,7 @@ final class AdmissionControl {
   void release(OpenRequest open) {
     if (open.permits != null) {
       for (AdmissionWindow window : open.permits) {
-        release(window);
+        release(window, open);
       }
       open.permits = null;
       admittedWeight -= open.weight;
@@ -356,6 +378,7 @@ final class AdmissionControl {
       }
     }
     toRecheck.addAll(congested);
+    seeksOldest = transactions.ticksSinceServed() > settings.resendTicks();
   }
 
   /** One that began with no time left would only take the place of one that has some. */
@@ -428,10 +451,11 @@ final class AdmissionControl {
   }
 
   private OpenRequest admit(OpenRequest open, List<AdmissionWindow> shards) {
+    open.admittedAsOldest = deadlines.isOldest(open);
     open.permits = shards;
     open.permits.add(firstWindowOf(open));
     for (AdmissionWindow window : open.permits) {
-      window.acquire();
+      window.acquire(open);
     }
     admittedWeight += open.weight;
     return open;
@@ -439,12 +463,12 @@ final class AdmissionControl {
 
   private void releaseIfHeld(AdmissionWindow window, OpenRequest open) {
     if (open.permits != null && open.permits.remove(window)) {
-      release(window);
+      release(window, open);
     }
   }
 
-  private void release(AdmissionWindow window) {
-    window.release();
+  private void release(AdmissionWindow window, OpenRequest open) {
+    window.release(open);
     if (window.isForAShard() && !window.isEmpty()) {
       toRecheck.add(window.shard);
     }

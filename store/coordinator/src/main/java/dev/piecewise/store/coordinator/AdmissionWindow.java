@@ -45,6 +45,7 @@ final class AdmissionWindow {
   private final int idle;
   private int halfPermits;
   private int inUse;
+  private int inUseByOldest;
 
   // These count from when the queue was last empty.
   private int ticks;
@@ -80,13 +81,20 @@ final class AdmissionWindow {
     return isUnused() && isEmpty();
   }
 
-  void acquire() {
-    inUse++;
+  /** Whether it would have room if no client had more than its oldest request under way. */
+  boolean hasRoomForAnOldest() {
+    return 2 * inUseByOldest < halfPermits;
   }
 
-  void release() {
+  void acquire(OpenRequest open) {
+    inUse++;
+    inUseByOldest += open.admittedAsOldest ? 1 : 0;
+  }
+
+  void release(OpenRequest open) {
     Require.that(inUse > 0, "a permit is released once");
     inUse--;
+    inUseByOldest -= open.admittedAsOldest ? 1 : 0;
   }
 
   void noteVote(boolean isTimely, int most) {
@@ -122,6 +130,17 @@ final class AdmissionWindow {
     } else {
       requests.add(open);
     }
+  }
+
+  /** Gives the next turn to a client whose first request meets a condition, if there is one. */
+  boolean giveTurnTo(Predicate<OpenRequest> condition) {
+    for (Map.Entry<Ref<?>, Deque<OpenRequest>> client : waiting.entrySet()) {
+      if (condition.test(client.getValue().getFirst())) {
+        waiting.putFirst(client.getKey(), client.getValue());
+        return true;
+      }
+    }
+    return false;
   }
 
   OpenRequest next() {

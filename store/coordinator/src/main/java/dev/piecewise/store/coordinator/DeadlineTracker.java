@@ -95,6 +95,13 @@ final class DeadlineTracker {
     return nowMillis < wokeUntilMillis;
   }
 
+  /** Whether its client awaits no earlier request, so that its time is running. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isOldest(OpenRequest open) {
+    ArrayDeque<OpenRequest> requests = byClient.get(open.request.client());
+    return requests != null && requests.getFirst() == open;
+  }
+
   boolean isLate(OpenRequest open) {
     return open.deadline.hasPassedAt(nowMillis);
   }

@@ -58,6 +58,9 @@ final class OpenRequest {
 
   boolean hasHadAVote;
 
+  /** Whether it was its client's oldest when it was admitted. */
+  boolean admittedAsOldest;
+
   /** Whether it is a read that found its shard swamped, and so passes that shard's window. */
   boolean metASwampedShard;
 

@@ -1,0 +1,66 @@
+package dev.piecewise.store.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.shard.Shard;
+import dev.piecewise.store.contracts.store.Command;
+import dev.piecewise.store.contracts.store.ShardMap;
+import dev.piecewise.store.contracts.store.Store;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** B290. Shard 0 answers probes, and every write to it waits for its key. */
+class FairAdmissionTest {
+  private final Rig rig = new Rig(ShardMap.even(List.of(List.of(0, 1, 2), List.of(3, 4, 5))));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "loader"})
+  void aPipelineThatWaitsForAHotKeyKeepsOutNoClientsOldestRequest(String client) {
+    for (int tag = 1; tag <= 2_000; tag++) {
+      add("loader", tag, "b");
+    }
+    pass(1_300);
+    rig.sent.clear();
+
+    add("loader", 2_001, "a");
+    pass(120);
+    assertThat(rig.nodesSent(Shard.Request.class)).as("the window is full").doesNotContain(3);
+
+    add(client, 0, "a");
+    add(client, 2_002, "a");
+    pass(20);
+    assertThat(rig.nodesSent(Shard.Request.class)).containsOnlyOnce(3);
+  }
+
+  @Test
+  void aCrowdOfClientsIsStillHeldToTheWindow() {
+    var wide = new Rig(ShardMap.even(IntStream.range(0, 64).mapToObj(List::of).toList()));
+    for (int client = 0; client < 2_000; client++) {
+      wide.tell(request("client " + client, 0, "key " + client));
+    }
+    wide.pass(20);
+
+    assertThat(wide.coordinator.openRequests()).isEqualTo(Rig.SETTINGS.admission().window());
+  }
+
+  private void pass(int millis) {
+    for (int each = 0; each < millis; each++) {
+      rig.pass(1);
+      rig.tell(new Shard.Leader(0, 0, 0));
+    }
+  }
+
+  private void add(String client, long tag, String key) {
+    rig.tell(request(client, tag, key));
+  }
+
+  private static Store.Request request(String client, long tag, String key) {
+    var command = new Command.Run(List.of(new Op.Add(Bytes.of(key), 1)));
+    return new Store.Request(Store.CLIENT.at(9, client), tag, command, true, Rig.FAR_OFF);
+  }
+}
