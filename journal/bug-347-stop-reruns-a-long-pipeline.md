@@ -4,10 +4,12 @@
 
 **Cause.** A stopping node served for 2.5 s, however much was unparsed. The rest could not be refused and read by 4 s, so the connection was cut, and redis-py sent everything again.
 
-**Fix.** Serving ends sooner, by the estimated time to refuse what is unparsed and to read the refusals. With 80,000 commands, it ends at once.
+**Fix.** Serving ends sooner, by the estimated time to refuse what is unparsed and to read the refusals. If even that cannot be done by 4 s, as with 120,000 commands, the node answers what it has parsed, and then sends a line that is not RESP. redis-py resends after a broken connection, but not after a protocol error. This takes the same time at any length: with 600,000 `INCR`s, the stop took 0.4 s.
 
-**Cost.** More of a long pipeline is refused at a stop.
+**What failed.** Earlier and quicker refusals alone. They only moved the limit to about 300,000 commands.
 
-**What remains.** A pipeline whose refusals alone take over 4 s to make and read is still cut, as in a crash (B261). The 300,000 needed the quicker refusals of [B355](bug-355-redisson-reads-refusals-slowly.md) too, and are near the limit.
+**Not chosen.** To wait for as long as the client reads, since a stop is promised to end in 10 s. Or to refuse such pipelines always, though they are safe without a stop.
 
-**Test.** `OrderlyCloseTest.aVeryLongOneIsRefusedAtOnceSoThatItsRepliesCanBeRead`.
+**Cost.** More of a long pipeline is refused at a stop. The caller of a very long one gets `InvalidResponse`, and does not learn which part ran.
+
+**Tests.** `OrderlyCloseTest.aVeryLongOneIsRefusedAtOnceSoThatItsRepliesCanBeRead` and `oneOfRedisPyThatCannotBeRefusedInTimeEndsInAnErrorOnWhichItDoesNotResend`.

@@ -1,15 +1,22 @@
-# B355: a very long Redisson batch runs several times
-
-**Open** for the longest batches.
+# B355: a very long Redisson batch ran several times
 
 **Found by** an independent test of the fix of B249. With no fault, 200,000 `INCR`s in one batch ran up to four times, on a busy machine.
 
 **Cause.** The node allowed 4 µs for each refusal that was still to come. Against a stand-in that refuses at once, Redisson took 9 to 29 µs to read one. The node itself took 11 µs, since a refused batch went to the coordinator again, command by command.
 
-**Done.** A command is priced at 30 µs, so refusals begin sooner, and at once with 70,000 commands behind. And the connection itself refuses the rest of a refused batch that is overdue. The price alone was not enough.
+And the first commands ran before the node had seen how long the batch was.
 
-**What remains.** The first commands run before the node has seen how long the batch is. If refusing the rest and reading the refusals take over 3 s, Redisson sends all of it again. 200,000 now end in 2.8 s on a busy machine, so that is near the limit.
+**Fix.** `TimedPipeline` holds the writes of Redisson and go-redis until the pipeline has arrived. A command is priced at 30 µs. If all cannot be refused within 2.25 s, none runs, so a resend does no harm. Once one command is overdue, so are all behind it, since Redisson decodes no reply before it has the last.
 
-**Cost.** More of a batch of over some 50,000 commands is refused.
+The end of a pipeline is a silence at the end of a request, or of a line if it is not yet parsed: none for up to 33 commands, 30 ms for 1,000, and at most 100 ms.
 
-**Test.** `ClientTimerTest.refusalsComeInTimeForTheClientToReadThem`.
+**What failed.**
+
+- The price alone, with quicker refusals. It moved the limit to 200,000 commands.
+- The protocol error that [stops redis-py](bug-347-stop-reruns-a-long-pipeline.md). Redisson ignored it, and sent the batch five times.
+
+**Cost.** That silence is added to a pipeline's time. A batch of over some 65,000 commands is refused whole, as is one that takes over 1.5 s to arrive.
+
+**What no server can tell.** A batch that stalls at such a place, for longer, equals a short one, and its first part runs. And a client that stands still while it reads can miss its own 3 s, as with Redis.
+
+**Tests.** `ClientTimerTest.noneOfAPipelineRunsIfItIsTooLongToRefuseInTime`, `norOfOneWhoseEndDoesNotCome` and `refusalsComeInTimeForTheClientToReadThem`.

@@ -32,6 +32,7 @@ final class ClientLibrary {
       isOpening = false;
     } else if (words.size() == 4 && beginsWith(words, "CLIENT", "SETINFO", "LIB-NAME")) {
       recognise(timeoutOf(words.getLast().utf8().toLowerCase(Locale.ROOT)));
+      isOpening = false;
     } else if (isOpening && words.size() == 1 && beginsWith(words, "PING")) {
       // Redisson gives no name. One PING ends its handshake, and one starts its keep-alive.
       if (hasHadAPong) {

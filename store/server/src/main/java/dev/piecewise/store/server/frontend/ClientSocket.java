@@ -1,8 +1,11 @@
 package dev.piecewise.store.server.frontend;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.runtime.net.Transport;
+import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.ClientShare;
 import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
@@ -115,6 +118,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private OrderlyClose closing;
 
   private boolean refusesWork;
+  private boolean cutsAPipeline;
+
+  /** Null unless the client's library times whole pipelines, and one is under way. */
+  private TimedPipeline pipeline;
+
+  private boolean pollsPipeline;
 
   private long heldReplyBytes;
   private long unsentBytes;
@@ -146,6 +155,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     noteTraffic();
+    if (pipeline != null) {
+      pipeline.noteRead(InputAge.ofLatestRead(channel));
+    }
     if (mustWaitToParse(in.readableBytes())) {
       restFor(CONGESTION_POLL_NANOS);
     }
@@ -256,6 +268,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           ScreenedRequest screened = screen(words, shared.commands().parse(words));
           if (closing != null && endsInputBefore(screened.request())) {
             saidGoodbye = true;
+            cutsAPipeline = closing.hasNoTimeFor(0);
           } else if (requestBacklog.isShedding()
               && screened.request() instanceof Call call
               && call.mayOverlap()) {
@@ -342,7 +355,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void add(List<Bytes> words, ScreenedRequest screened, long bytes) {
     clientSession.requests().received(words, screened.request());
     library.note(words, screened.request());
-    timer.note(screened.request());
+    timer.note(words, screened.request());
     requestBacklog.add(screened, bytes);
     saidGoodbye = screened.request() instanceof ParsedRequest.Goodbye;
   }
@@ -420,6 +433,14 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  private boolean endsInput() {
+    if (timer.mustHearOfACut() && closing.hasNoTimeFor(unparsedInput.refusalMillis())) {
+      return true;
+    }
+    boolean awaitsQuiet = timer.mayBeAmidAPipeline() && !closing.isQuiet() && !refusesWork;
+    return !awaitsQuiet && closing.endsInput(isAllParsed(), requestBacklog.isEmpty());
+  }
+
   /** A new transaction might not end in time. An error would let its commands run one by one. */
   private boolean endsInputBefore(ParsedRequest next) {
     boolean beginsTransaction = next == Call.Control.MULTI || next instanceof Call.Watch;
@@ -440,10 +461,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Does whatever the latest change allows. */
   private void proceed() {
     parseWhatWasKept();
-    if (closing != null && !requestBacklog.isInsideTransaction()) {
-      saidGoodbye |=
-          closing.endsInput(
-              unparsedInput.isEmpty() && reader.isBetweenRequests(), requestBacklog.isEmpty());
+    if (requestBacklog.isEmpty() && isAllParsed()) {
+      timer.noteCaughtUp();
+    }
+    if (closing != null && !saidGoodbye && !requestBacklog.isInsideTransaction() && endsInput()) {
+      saidGoodbye = true;
+      cutsAPipeline = !isAllParsed() || timer.mayBeAmidAPipeline();
     }
     if (timer.exists() && !inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
       timer.noteBlocked(loopMillis());
@@ -451,9 +474,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         connection.accept(new SocketProtocol.Paused(InputAge.ofLatestRead(channel) + 1));
       }
     }
-    requestBacklog
-        .takeCalls(arrived -> timer.dueMillis(arrived, unparsedInput.refusalMillis()))
-        .ifPresent(connection);
+    if (!awaitsEndOfPipeline()) {
+      requestBacklog.takeCalls(this::dueMillis).ifPresent(connection);
+    }
     if (owesRoom && channel.isWritable()) {
       owesRoom = false;
       connection.accept(new SocketProtocol.Room());
@@ -463,6 +486,56 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (!answeringItself && channel.isWritable()) {
       takeOwnTurn();
     }
+  }
+
+  private boolean isAllParsed() {
+    return unparsedInput.isEmpty() && reader.isBetweenRequests();
+  }
+
+  private boolean awaitsEndOfPipeline() {
+    if (library.timeout() != ClientLibrary.Timeout.WHOLE_PIPELINE
+        || (requestBacklog.isEmpty() && (pipeline == null || isAllParsed()))) {
+      pipeline = null;
+      return false;
+    }
+    long nowMillis = InputAge.clockOf(channel).getAsLong();
+    if (pipeline == null) {
+      pipeline = new TimedPipeline(InputAge.ofLatestRead(channel));
+    }
+    if (!timer.needsAllRepliesSoon()
+        || !pipeline.awaitsItsEnd(
+            nowMillis,
+            unparsedInput.refusalMillisWith(requestBacklog.size()),
+            unparsedInput.isEmpty() ? reader.isBetweenRequests() : unparsedInput.endsWithALine())) {
+      return false;
+    }
+    if (!inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
+      pipeline.refuse();
+      return false;
+    }
+    if (!pollsPipeline && channel.isActive()) {
+      pollsPipeline = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::pollPipeline, TimedPipeline.POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return true;
+  }
+
+  private void pollPipeline() {
+    pollsPipeline = false;
+    if (pipeline != null && (inputEnded || channel.config().isAutoRead())) {
+      pipeline.notePoll();
+    }
+    proceed();
+  }
+
+  private long dueMillis(long arrivedMillis) {
+    return pipeline == null
+        ? Store.Request.NO_DEADLINE
+        : pipeline.dueMillis(
+            InputAge.clockOf(channel).getAsLong(), arrivedMillis, unparsedInput.refusalMillis());
   }
 
   private void takeOwnTurn() {
@@ -482,7 +555,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if ((saidGoodbye || (inputEnded && unparsedInput.isEmpty()))
         && requestBacklog.isEmpty()) {
       answeringItself = true;
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> hangUp());
+      ByteBuf last =
+          cutsAPipeline && timer.mustHearOfACut()
+              ? Unpooled.copiedBuffer(OrderlyClose.PIPELINE_CUT, US_ASCII)
+              : Unpooled.EMPTY_BUFFER;
+      channel.writeAndFlush(last).addListener(_ -> hangUp());
     }
   }
 
@@ -563,6 +640,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     writer.write(shown, out);
     if (!refusals.isEmpty()) {
       out.writeBytes(Refusal.linesOf(refusals));
+      requestBacklog.noteRefusalsSent(InputAge.ofLatestRead(channel));
     }
   }
 

@@ -1,9 +1,10 @@
 package dev.piecewise.store.server.frontend;
 
-import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.connection.ConnectionSettings;
+import java.util.List;
 
 /**
  * The timer on which a client's library sends a pipeline again, writes and all. The node refuses
@@ -16,6 +17,12 @@ final class ClientTimer {
   /** A blocked write goes on once so much is read, with Linux's largest default buffers. */
   private static final long UNBLOCKING_BYTES = 4 << 20;
 
+  /** redis-py writes a pipeline in pieces of whole requests. All but the last are larger. */
+  private static final long PIECE_BYTES = 6_000;
+
+  /** For each word of a request of up to that size. */
+  private static final long MOST_FRAMING_BYTES = 10;
+
   private final ClientLibrary library;
   private boolean hasWritten;
 
@@ -24,12 +31,40 @@ final class ClientTimer {
 
   private long blockedSinceMillis;
 
+  /** Of the latest requests that came without the node's having caught up in between. */
+  private long pieceBytes;
+
+  private boolean hasCaughtUp;
+
   ClientTimer(ClientLibrary library) {
     this.library = library;
   }
 
-  void note(ParsedRequest request) {
+  void note(List<Bytes> words, ParsedRequest request) {
+    pieceBytes = hasCaughtUp ? 0 : pieceBytes;
+    for (Bytes word : words) {
+      pieceBytes += word.length() + MOST_FRAMING_BYTES;
+    }
+    hasCaughtUp = false;
     hasWritten = hasWritten || (request instanceof Call call && call.isPlainWrite());
+  }
+
+  /** All that has arrived is answered. */
+  void noteCaughtUp() {
+    hasCaughtUp = true;
+  }
+
+  /**
+   * Whether a close amid a pipeline would run writes twice, and {@link OrderlyClose#PIPELINE_CUT}
+   * prevents that. Redisson would wait for its timer all the same.
+   */
+  boolean mustHearOfACut() {
+    return library.timeout() == ClientLibrary.Timeout.EACH_WRITE && hasWritten;
+  }
+
+  /** Whether such a client may have more of a pipeline to write, however long it is silent. */
+  boolean mayBeAmidAPipeline() {
+    return mustHearOfACut() && pieceBytes > PIECE_BYTES;
   }
 
   /** Whether the client must not be left blocked in its write. */
@@ -60,12 +95,5 @@ final class ClientTimer {
         hasWritten && blockingBytes > 0 && nowMillis - blockedSinceMillis > PIPELINE_MILLIS;
     blockingBytes = isStuck ? 0 : blockingBytes;
     return isStuck;
-  }
-
-  /** When calls that arrived at this time are withdrawn, if the rest takes so long to refuse. */
-  long dueMillis(long arrivedMillis, long refusalMillis) {
-    return library.timeout() == ClientLibrary.Timeout.WHOLE_PIPELINE
-        ? arrivedMillis + PIPELINE_MILLIS - refusalMillis
-        : Store.Request.NO_DEADLINE;
   }
 }

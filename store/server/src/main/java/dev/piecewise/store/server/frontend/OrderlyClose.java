@@ -11,6 +11,13 @@ public final class OrderlyClose {
   public static final Duration LIMIT = Duration.ofSeconds(5);
   static final long TICK_MILLIS = 25;
 
+  /**
+   * Follows the last reply to a part of a pipeline of redis-py. It is not RESP, so redis-py raises
+   * an error that quotes it. After a mere close it would send the whole pipeline again.
+   */
+  static final String PIPELINE_CUT =
+      "INDOUBT the node is stopping, and may have run the first part of this pipeline\r\n";
+
   private static final long QUIET_MILLIS = 100;
   private static final long AWAITS_QUIET_MILLIS = 500;
   private static final long AWAITS_REPLIES_MILLIS = 1_000;
@@ -64,6 +71,11 @@ public final class OrderlyClose {
   /** Whether what has not begun is refused, so that a long pipeline gets to its end. */
   boolean refusesWork(long refusalMillis) {
     return hasLasted(SERVES_MILLIS - refusalMillis);
+  }
+
+  /** Whether input that takes so long to refuse would be left without some of its replies. */
+  boolean hasNoTimeFor(long refusalMillis) {
+    return hasLasted(AWAITS_PARSING_MILLIS - refusalMillis);
   }
 
   boolean isOverdue() {

@@ -8,6 +8,7 @@ import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.command.ParsedRequest;
 import dev.piecewise.store.server.command.RequestLimits;
+import dev.piecewise.store.server.connection.ConnectionSettings;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.resp.RequestReader;
 import dev.piecewise.store.server.resp.RespReply;
@@ -66,6 +67,10 @@ final class RequestBacklog {
   private final List<Call> untaken = new ArrayList<>();
 
   private long bytes;
+
+  /** What had arrived by then was sent behind a request that the socket has refused. */
+  private long refusedAtMillis = Long.MIN_VALUE;
+
   private long arrivedMillis;
   private long untakenSinceMillis;
   private int wideRequests;
@@ -112,6 +117,10 @@ final class RequestBacklog {
       last.refusalsAfter = new ArrayList<>();
     }
     last.refusalsAfter.add(refusal);
+  }
+
+  void noteRefusalsSent(long latestArrivalMillis) {
+    refusedAtMillis = latestArrivalMillis;
   }
 
   boolean hasRefusedEnough() {
@@ -171,9 +180,12 @@ final class RequestBacklog {
     if (untaken.isEmpty()) {
       return Optional.empty();
     }
-    var calls =
-        new SocketProtocol.Calls(
-            List.copyOf(untaken), untakenSinceMillis, dueMillis.applyAsLong(untakenSinceMillis));
+    long due = dueMillis.applyAsLong(untakenSinceMillis);
+    if (refusals > 0 || untakenSinceMillis <= refusedAtMillis) {
+      // The connection does this behind its own failures, but knows nothing of these.
+      due = Math.min(due, untakenSinceMillis + ConnectionSettings.STANDARD.backlogMillis());
+    }
+    var calls = new SocketProtocol.Calls(List.copyOf(untaken), untakenSinceMillis, due);
     untaken.clear();
     return Optional.of(calls);
   }
@@ -247,7 +259,7 @@ final class RequestBacklog {
         || bytes >= MAX_BYTES;
   }
 
-  private int size() {
+  int size() {
     return entries.size();
   }
 

@@ -73,6 +73,16 @@ final class UnparsedInput {
     return TimeUnit.NANOSECONDS.toMillis(refusalNanos);
   }
 
+  /** The same, together with so many requests that are parsed. */
+  long refusalMillisWith(int requests) {
+    return TimeUnit.NANOSECONDS.toMillis(refusalNanos + requests * NANOS_PER_COMMAND);
+  }
+
+  boolean endsWithALine() {
+    ByteBuf last = chunks.getLast().bytes();
+    return last.getByte(last.writerIndex() - 1) == '\n';
+  }
+
   long heldBytes() {
     return heldBytes;
   }

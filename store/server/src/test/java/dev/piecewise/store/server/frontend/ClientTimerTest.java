@@ -3,6 +3,7 @@ package dev.piecewise.store.server.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.coordinator.ClientShare;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No library's timer fires on a pipeline of which a write has run. B247 and B249. */
 class ClientTimerTest {
+  private static final String WRITE = "*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n";
   private static final String WRITES = "MSETNX a 1\r\n".repeat(1_000);
 
   private final VirtualClient client = new VirtualClient();
@@ -34,6 +36,7 @@ class ClientTimerTest {
         "PING", // B346.
         "PING; CLIENT SETINFO LIB-NAME Lettuce",
         "CLIENT SETINFO LIB-NAME jedis; PING",
+        "CLIENT SETINFO LIB-NAME jedis; PING; PING",
         "CLIENT SETINFO LIB-NAME redis-py"
       })
   void anyOtherIsNotRefusedForItsLength(String opening) {
@@ -89,6 +92,49 @@ class ClientTimerTest {
     }
 
     assertThat(client.replies.size()).as("at most 0.75 s of reading is left").isGreaterThan(25_000);
+  }
+
+  /** B355. Its refusals may outlast the timer, and then it is sent again. */
+  @Test
+  void noneOfAPipelineRunsIfItIsTooLongToRefuseInTime() {
+    open("PING; PING");
+    for (int read = 0; read < 100; read++) {
+      client.sendBytes(WRITE.repeat(1_000));
+      assertThat(client.open).isEmpty();
+      client.pass(10);
+    }
+    while (client.replies.size() < 100_000) {
+      assertThat(client.open).isEmpty();
+      client.pass(10);
+    }
+    assertThat(client.replies).allMatch(reply -> reply.startsWith("-REFUSED"));
+
+    client.sendBytes(WRITE.repeat(30));
+    assertThat(client.open).as("a short one begins at once").hasSize(1);
+  }
+
+  @Test
+  void norOfOneWhoseEndDoesNotCome() {
+    open("PING; PING");
+    client.sendBytes(WRITE + WRITE.substring(0, 10));
+    assertThat(client.open).isEmpty();
+    client.pass(1_600);
+    assertThat(client.replies).hasSize(1);
+    client.sendBytes(WRITE.substring(10));
+
+    assertThat(client.replies).hasSize(2).allMatch(reply -> reply.startsWith("-REFUSED"));
+  }
+
+  /** B249. Each write takes 1.4 s, so none of them fails by itself. */
+  @Test
+  void behindARequestThatIsShedAllRepliesComeWithinThreeSeconds() {
+    client.share = new ClientShare(1, true);
+    client.send("MSETNX a 1; GET a; MSETNX a 1; MSETNX a 1; MSETNX a 1");
+    client.pass(1_400);
+    client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+    client.pass(1_400);
+
+    assertThat(client.replies).hasSize(5).startsWith(":1");
   }
 
   private void open(String opening) {

@@ -90,6 +90,56 @@ class OrderlyCloseTest {
     assertThat(client.refusedByCoordinator).as("round trips").isLessThan(2_000);
   }
 
+  /** B347. */
+  @Test
+  void oneOfRedisPyThatCannotBeRefusedInTimeEndsInAnErrorOnWhichItDoesNotResend() {
+    client.send("CLIENT SETINFO LIB-NAME redis-py");
+    for (int read = 0; read < 200; read++) {
+      client.sendBytes("*2\r\n$4\r\nINCR\r\n$1\r\na\r\n".repeat(1_000));
+    }
+    drain();
+    client.pass(100);
+
+    assertThat(client.replies.size()).as("these fit the kernel's buffers").isLessThan(4_000);
+    assertThat(client.replies.getLast()).startsWith("INDOUBT the node is stopping");
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  /** B372. The node may have answered all that has come of a pipeline. */
+  @ParameterizedTest
+  @CsvSource({"140, INDOUBT", "2, :1"})
+  void soDoesOneThatMayStillBeArriving(int commands, String last) {
+    client.send("CLIENT SETINFO LIB-NAME redis-py");
+    serveAPiece(commands);
+    drain();
+    client.pass(200);
+
+    assertThat(client.replies.getLast()).startsWith(last);
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  /** B372. */
+  @Test
+  void whileItsPiecesKeepComingItIsServed() {
+    client.send("CLIENT SETINFO LIB-NAME redis-py");
+    client.replies.clear();
+    drain();
+    for (int piece = 0; piece < 40; piece++) {
+      assertThat(client.channel.isOpen()).isTrue();
+      serveAPiece(140);
+      client.pass(50);
+    }
+
+    assertThat(client.replies).hasSize(40 * 140).containsOnly(":1");
+  }
+
+  private void serveAPiece(int commands) {
+    client.sendBytes(("MSETNX a " + "v".repeat(40) + "\r\n").repeat(commands));
+    while (!client.open.isEmpty()) {
+      commit();
+    }
+  }
+
   @Test
   void aStopWaitsForRepliesThatAreStillInTheKernel(@TempDir Path folder) throws Exception {
     try (var door = new Doorstep(folder, 2, 64 << 20)) {
