@@ -44,6 +44,7 @@ final class AdmissionControl {
   private final DeadlineTracker deadlines;
   private final RoutingTable routingTable;
   private final ShedClients shed;
+  private final StalledKeys stalledKeys = new StalledKeys();
   private final AdmissionWindow transactions;
 
   /** Reads of one key hold nothing, and one that waits for a hot key says nothing of the load. */
@@ -128,6 +129,7 @@ final class AdmissionControl {
         && waitingWeight == 0
         && openBytes == 0
         && deadlines.isEmpty()
+        && stalledKeys.isEmpty()
         && Stream.concat(
                 Stream.of(transactions, reads, sweeps, forwards), byShard.values().stream())
             .allMatch(AdmissionWindow::isIdle);
@@ -173,6 +175,9 @@ final class AdmissionControl {
     for (; !toRecheck.isEmpty(); toRecheck.removeFirst()) {
       AdmissionWindow shard = windowOf(toRecheck.getFirst());
       if (!shard.isEmpty() && hasRoom(shard)) {
+        if (!stalledKeys.isEmpty()) {
+          shard.giveTurnTo(stalledKeys::areNotNeededBy);
+        }
         // It waits for one shard only. A wide request might never find room at all of them at once.
         OpenRequest open = dequeue(shard);
         return admit(open, shardsOf(open));
@@ -194,7 +199,7 @@ final class AdmissionControl {
     while (seeksOldest
         && admittedWeight < limits.admittedWeight()
         && transactions.hasRoomForAnOldest()
-        && transactions.giveTurnTo(deadlines::isOldest)) {
+        && transactions.giveTurnTo(this::isOldestAndFree)) {
       OpenRequest open = offerToShards(dequeue(transactions), context);
       if (open != null) {
         return open;
@@ -202,6 +207,10 @@ final class AdmissionControl {
     }
     seeksOldest = false;
     return null;
+  }
+
+  private boolean isOldestAndFree(OpenRequest open) {
+    return deadlines.isOldest(open) && stalledKeys.areNotNeededBy(open);
   }
 
   /** Or those who are still there would wait behind work that is done for nobody. */
@@ -279,6 +288,7 @@ final class AdmissionControl {
 
   /** Frees its permits at the shards, or a few that wait for one key would shut out the rest. */
   void overdue(OpenRequest open, Context context) {
+    stalledKeys.add(open);
     releaseIfHeld(forwards, open);
     if (open.permits != null) {
       for (AdmissionWindow window : open.permits) {
@@ -336,6 +346,7 @@ final class AdmissionControl {
   /** Frees all that a request has, once it has ended. */
   void finish(OpenRequest open) {
     release(open);
+    stalledKeys.remove(open);
     openBytes -= open.memoryBytes;
     deadlines.answered(open);
   }
@@ -451,7 +462,7 @@ final class AdmissionControl {
   }
 
   private OpenRequest admit(OpenRequest open, List<AdmissionWindow> shards) {
-    open.admittedAsOldest = deadlines.isOldest(open);
+    open.admittedAsOldest = isOldestAndFree(open);
     open.permits = shards;
     open.permits.add(firstWindowOf(open));
     for (AdmissionWindow window : open.permits) {

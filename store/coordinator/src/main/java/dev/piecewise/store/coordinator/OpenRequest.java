@@ -58,7 +58,10 @@ final class OpenRequest {
 
   boolean hasHadAVote;
 
-  /** Whether it was its client's oldest when it was admitted. */
+  /** Whether its keys are among the {@link StalledKeys}. */
+  boolean hasStalled;
+
+  /** Whether it was its client's oldest when it was admitted, and needed no stalled key. */
   boolean admittedAsOldest;
 
   /** Whether it is a read that found its shard swamped, and so passes that shard's window. */

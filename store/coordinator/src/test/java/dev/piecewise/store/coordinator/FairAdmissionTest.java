@@ -37,6 +37,23 @@ class FairAdmissionTest {
     assertThat(rig.nodesSent(Shard.Request.class)).containsOnlyOnce(3);
   }
 
+  /** B289. */
+  @Test
+  void clientsThatWaitForAHeldKeyDoNotKeepOutAFreeKeyOfItsShard() {
+    for (int client = 0; client < 60; client++) {
+      add("client " + client, 0, "b");
+    }
+    pass(500);
+    rig.sent.clear();
+
+    add("other", 0, "{b}free");
+    pass(250);
+
+    assertThat(rig.sent(Shard.Prepare.class))
+        .map(prepare -> prepare.part().ops().getFirst().key().utf8())
+        .contains("{b}free");
+  }
+
   @Test
   void aCrowdOfClientsIsStillHeldToTheWindow() {
     var wide = new Rig(ShardMap.even(IntStream.range(0, 64).mapToObj(List::of).toList()));
