@@ -46,9 +46,4 @@ record DatedId(Optional<Instant> created, Instant deadline) {
   boolean isSurelyRetained(Instant now, Duration retention) {
     return created.filter(it -> now.plus(CLOCK_SKEW).isBefore(it.plus(retention))).isPresent();
   }
-
-  /** Whether every client, now and at any earlier time, has found the deadline too far off. */
-  boolean outlives(Instant now, Duration retention) {
-    return deadline.isAfter(created.orElse(now.plus(CLOCK_SKEW)).plus(retention));
-  }
 }

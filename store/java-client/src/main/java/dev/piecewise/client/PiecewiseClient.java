@@ -135,22 +135,15 @@ public final class PiecewiseClient implements AutoCloseable {
   public Outcome commit(Transaction transaction) {
     Duration retention = nodes.cluster().retention();
     Optional<DatedId> dates = DatedId.parse(transaction.id());
-    if (dates.filter(id -> id.outlives(Instant.now(), retention)).isPresent()) {
-      throw new PiecewiseException(
-          "the id's date is further off than the retention time of " + retention.toSeconds() + " s",
-          null);
-    }
     var words = new ArrayList<>(List.of(transaction.id()));
     transaction.ops().forEach(words::addAll);
     List<String> keys =
         transaction.ops().stream().flatMap(op -> op.stream().skip(1).limit(1)).toList();
     Answer answer =
-        insist(
-            new Request(Keyword.TXN, words, keys),
-            error -> isReply(error, OF_EVERY_COPY) && !isReply(error, TOO_EARLY));
+        insist(new Request(Keyword.TXN, words, keys), error -> isReply(error, OF_EVERY_COPY));
     if (answer.strings() != null) {
       return outcomeOf(transaction, answer.strings());
-    } else if (!answer.isFinal()) {
+    } else if (!answer.isFinal() || answer.error().startsWith(TOO_EARLY)) {
       return new Outcome.Unknown(answer.error());
     }
     return switch (codeOf(answer.error())) {

@@ -37,13 +37,4 @@ class DatedIdTest {
     DatedId id = DatedId.parse(UUID.randomUUID() + "@" + NOW.toEpochMilli()).orElseThrow();
     assertThat(id.isSurelyRetained(NOW, HOUR)).isFalse();
   }
-
-  @Test
-  void aDeadlineIsTooFarOffOnlyIfNoClientCanHaveSentIt() {
-    assertThat(lasting(ofMinutes(61)).outlives(NOW.plus(HOUR), HOUR)).isTrue();
-    assertThat(lasting(ofMinutes(59)).outlives(NOW.minus(HOUR), HOUR)).isFalse();
-    var ofUnknownAge = new DatedId(Optional.empty(), NOW.plus(HOUR));
-    assertThat(ofUnknownAge.outlives(NOW.minus(ofMinutes(2)), HOUR)).isFalse();
-    assertThat(ofUnknownAge.outlives(NOW.minus(ofMinutes(3)), HOUR)).isTrue();
-  }
 }

@@ -71,10 +71,14 @@ class JavaClientTest {
       // By its end the node has read its clock again.
       assertThat(client.get("b")).contains("30");
       assertThat(client.commit(late)).isEqualTo(new Outcome.Expired());
-      assertThatThrownBy(
-              () -> client.commit(Transaction.create("", Duration.ofHours(2)).add("b", 1)))
-          .isInstanceOf(PiecewiseException.class)
-          .hasMessageContaining("retention");
+      assertThat(client.commit(Transaction.create("", Duration.ofHours(2)).add("b", 1)))
+          .isInstanceOfSatisfying(
+              Outcome.Unknown.class, unknown -> assertThat(unknown.reason()).contains("retention"));
+      String uuidOf2022 = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+      String ofAnOrder = uuidOf2022 + "@" + (System.currentTimeMillis() + 600_000);
+      assertThat(client.commit(Transaction.withId(ofAnOrder).add("b", 0)))
+          .as("B374")
+          .isInstanceOf(Outcome.Committed.class);
       assertThatThrownBy(
               () -> client.commit(Transaction.create().add("b", 1).delete("k".repeat(2_000))))
           .isInstanceOf(PiecewiseException.class);
