@@ -27,6 +27,8 @@ final class MultiQueue {
       case Call.Data data -> keep(call, data.ops());
       case Call.SetAllIfAbsent all -> keep(call, all.sets());
       case Call.Rename rename -> keep(call, Renames.readsOf(rename));
+      // Only the limit on the queue's size bounds the work of weighing replies.
+      case Call.Local _ when doomed -> RespReply.QUEUED;
       case Call.Local(RespReply respReply) -> keep(call, 1, RespReply.weight(respReply));
       case Call.Failing(RespReply.Problem problem) -> keep(call, 1, RespReply.weight(problem));
       case Call.Control.UNWATCH -> queue(new Call.Local(RespReply.OK));

@@ -1,0 +1,11 @@
+# B375: small `MULTI`s of `COMMAND` stalled a node for seconds
+
+**Found by** an independent test. Sixteen connections each queued 16,000 `COMMAND`s, and another client's `SET` took over 4 s.
+
+**Cause.** `MultiQueue` weighed the whole table of commands for each, even once the transaction had passed its 8 MiB and was sure to abort.
+
+**Fix.** It weighs nothing from then on, so that limit bounds the work. The slowest `SET` took 1.3 s on a cold node, against 1.2 s with `PING`s in their place.
+
+**Still open.** A `MULTI` of 16,000 `INCRBYFLOAT`s of over 300 digits stalled another client for 1.5 s, on nodes that were kept from the JVM's full compiler. That is the arithmetic itself, and no cure was tried.
+
+**Test.** `MultiQueueTest`.
