@@ -4,10 +4,16 @@
 
 **Cause.** A user who may not read every key gets its cursors enciphered. After a change of rights, an enciphered cursor was read as a plain one, or the other way round. The result was nearly always beyond the last key, which the coordinator took for the scan's end.
 
-**Fix.** A cursor beyond the last key gets `-ERR invalid cursor`. One enciphered cursor in 64 looked like a plain one, so `CursorCipher` gives that of the place before it instead, and refuses any that looks plain. A cursor of a range and one of an ordinary scan are told apart [likewise](bug-256-range-starts-over.md).
+**Fix.** A cursor beyond the last key gets `-ERR invalid cursor`. One enciphered cursor in 64 looked like a plain one, so `CursorCipher` gives that of an earlier place instead, and refuses any that looks plain. A cursor of a range and one of an ordinary scan are told apart [likewise](bug-256-range-starts-over.md).
 
 **Not chosen.** A marked form of cursor, which a node of the former release would misread during an upgrade.
 
-**Cost.** Such a scan has to begin again. **Not covered:** after the cluster's secret is replaced, one old enciphered cursor in 64 still names a wrong place.
+**Cost.** Such a scan has to begin again.
+
+**After the secret is replaced,** one old enciphered cursor in 64 still named a wrong place. Now such a user's page ends at a multiple of 4,096, and no other place is accepted, so one in 262,144 does. A page that passes no such place gets an exact cursor in another form, or its scan would stand still. That takes a tiny `COUNT`, or a million keys in one slot, and such a cursor keeps the old odds.
+
+It cannot be none while a cursor is one double, which is how node-redis keeps it, and nodes know nothing of former secrets. Among enough secrets, two accept the same number.
+
+During an upgrade from 305d4910, such a user's cursor from an old node gets the error on a new one. An old node reads the usual new cursor rightly, but takes the rare exact one for the scan's end.
 
 **Tests.** `LostCursorTest.oneOfAnotherKind` and `CursorCipherTest`.

@@ -178,15 +178,6 @@ public final class ClientAccess {
     return new ScreenedRequest(request, edit, false, revocationsAtScreening);
   }
 
-  private RespReply withHiddenCursor(RespReply reply) {
-    if (reply instanceof RespReply.Array(List<RespReply> page)
-        && page.getFirst() instanceof RespReply.Bulk(Bytes cursor)) {
-      long hidden = control.cursors().hide(Long.parseUnsignedLong(cursor.utf8()));
-      return RespReply.array(RespReply.bulk(Long.toUnsignedString(hidden)), page.getLast());
-    }
-    return reply;
-  }
-
   private void become(Account who) {
     loggedIn = who;
     table = control.table();
@@ -334,11 +325,9 @@ public final class ClientAccess {
         if (!(command instanceof Command.Scan(long cursor, int count, var prefix))) {
           return unedited(new Call.Keyspace(command, visible));
         }
-        var scan =
-            new Call.Keyspace(
-                new Command.Scan(control.cursors().reveal(cursor), count, ifReadable(prefix)),
-                visible);
-        return edited(scan, this::withHiddenCursor);
+        long from = control.cursors().reveal(cursor);
+        var scan = new Call.Keyspace(new Command.Scan(from, count, ifReadable(prefix)), visible);
+        return edited(scan, page -> control.cursors().hideIn(page, from));
       }
       case Call.AllKeys(Command.Scan first, Glob match) when !account.permissions().readsAll() -> {
         return unedited(

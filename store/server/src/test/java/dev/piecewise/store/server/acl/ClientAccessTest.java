@@ -281,13 +281,14 @@ class ClientAccessTest {
   void aCursorIsHiddenAlikeOnEveryNode() {
     var secret = ClusterSecret.draw();
     var here = new CursorCipher(secret);
-    assertThat(here.hide(0)).isZero();
-    for (long cursor = 27; cursor < 1L << 52; cursor *= 3) {
-      assertThat(here.hide(cursor)).isNotEqualTo(cursor).isBetween(1L << 46, 1L << 52);
-      long revealed = new CursorCipher(secret).reveal(here.hide(cursor));
-      assertThat(revealed).isBetween(cursor - 16, cursor).isEqualTo(here.reveal(here.hide(cursor)));
-      long ofRange = cursor | (1L << 52);
-      assertThat(new CursorCipher(secret).reveal(here.hide(ofRange))).isEqualTo(ofRange);
+    assertThat(here.hide(27, 0)).isZero();
+    for (long cursor = 27; cursor < 1L << 46; cursor *= 3) {
+      long hidden = here.hide(cursor - 17, cursor);
+      assertThat(hidden).isGreaterThanOrEqualTo(1L << 46).isEqualTo((long) (double) hidden);
+      long revealed = new CursorCipher(secret).reveal(hidden);
+      assertThat(revealed).isBetween(cursor - 16, cursor).isEqualTo(here.reveal(hidden));
+      long ofRange = (cursor << 6) | (1L << 52);
+      assertThat(new CursorCipher(secret).reveal(here.hide(0, ofRange))).isEqualTo(ofRange);
     }
   }
 
