@@ -1,4 +1,4 @@
-"""A TXN commits, and its node is then cut off. The copy that a client resends there must not be told that nothing happened."""
+"""A TXN commits, and its node is cut off. A proxy, or a library with no handshake, resends it there unseen. Its caller must not hear TRYAGAIN."""
 from scenes import *
 
 c = Nodes(3, 1)
