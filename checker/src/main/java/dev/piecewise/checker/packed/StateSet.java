@@ -1,6 +1,7 @@
 package dev.piecewise.checker.packed;
 
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.step.Heap;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.WorkerPool;
@@ -123,6 +124,7 @@ public final class StateSet {
 
   private void rehash(int length) {
     table = GIVEN_UP; // The blocks have everything, so the old table can go first.
+    Heap.requireRoomFor((long) Long.BYTES * length);
     long[] larger = new long[length];
     var nextBlock = new AtomicInteger();
     workerPool.together(

@@ -12,6 +12,7 @@ import dev.piecewise.checker.packed.StateWriter;
 import dev.piecewise.checker.packed.SuccessorRules;
 import dev.piecewise.checker.packed.Successors;
 import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Heap;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.ViolationFound;
@@ -97,11 +98,12 @@ final class BreadthFirst {
             checkSession.resourceLimits.takeTurn();
             checkSession.resourceLimits.requireTime();
             if (index % BLOCKS_BETWEEN_HEAP_READINGS == 0) {
-              checkSession.resourceLimits.requireHeap();
+              Heap.requireRoom();
             }
             expander.expand(level.get(index));
           }
         });
+    checkSession.workerPool.requireOpen(); // Or a part of the level would pass for all of it.
     return writers.stream().flatMap(writer -> writer.takeBlocks().stream()).toList();
   }
 

@@ -10,6 +10,7 @@ import dev.piecewise.checker.packed.StateWriter;
 import dev.piecewise.checker.packed.SuccessorRules;
 import dev.piecewise.checker.packed.Successors;
 import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Heap;
 import dev.piecewise.checker.step.SearchWorker;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
@@ -70,7 +71,7 @@ final class ExhaustiveLiveness {
           for (int index;
               !checkSession.workerPool.isStopped()
                   && (index = nextBlock.getAndIncrement()) < blocks.size(); ) {
-            checkSession.resourceLimits.requireHeap();
+            Heap.requireRoom();
             walker.walkFromEach(blocks.get(index));
           }
         });

@@ -1,11 +1,7 @@
 package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Options;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryUsage;
 import java.time.Duration;
-import java.util.List;
 
 /** The time and memory that a search may use. */
 public final class ResourceLimits {
@@ -13,17 +9,6 @@ public final class ResourceLimits {
   public static final String OUT_OF_TIME = "ran out of time";
 
   private static final int ROUNDS_BETWEEN_CLOCK_READINGS = 16;
-
-  /** Beyond this share of the old generation, the JVM would do little but collect garbage. */
-  private static final double FULL = 0.9;
-
-  private static final List<MemoryPoolMXBean> HEAP =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(MemoryPoolMXBean::isCollectionUsageThresholdSupported)
-          .toList();
-
-  private static final List<MemoryPoolMXBean> OLD_GENERATION =
-      HEAP.stream().filter(MemoryPoolMXBean::isUsageThresholdSupported).toList();
 
   private final long startNanos = System.nanoTime();
   private volatile Duration time;
@@ -84,29 +69,5 @@ public final class ResourceLimits {
   public void liftTimeLimit() {
     time = null;
     share = null;
-  }
-
-  public void requireHeap() {
-    if (isHeapFull()) {
-      System.gc(); // The last reading may be from before an earlier search ended.
-      if (isHeapFull()) {
-        throw new SearchInconclusive(OUT_OF_MEMORY);
-      }
-    }
-  }
-
-  /** What did not fit in the old generation stays in the young one, and counts too. */
-  private static boolean isHeapFull() {
-    long live = 0;
-    for (MemoryPoolMXBean pool : HEAP) {
-      live += pool.getCollectionUsage().getUsed();
-    }
-    for (MemoryPoolMXBean pool : OLD_GENERATION) {
-      MemoryUsage usage = pool.getCollectionUsage();
-      if (usage.getMax() > 0 && live > FULL * usage.getMax()) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -27,6 +27,9 @@ public final class WorkerPool implements AutoCloseable {
 
   private static final long TICKS_FOR_EACH_REPORT = 1000 / TICK_MILLIS;
 
+  /** A search that stores states notices a full heap sooner, and so makes room for the others. */
+  private static final int MOST_REPORTS_WITH_A_FULL_HEAP = 5;
+
   public final StaticState staticState = new StaticState();
 
   private final List<SearchWorker> workers = new CopyOnWriteArrayList<>();
@@ -51,6 +54,13 @@ public final class WorkerPool implements AutoCloseable {
     return stopped;
   }
 
+  /** Throws if the supervisor has given the work up. */
+  public void requireOpen() {
+    if (pool.isShutdown()) {
+      throw new SearchInconclusive(SearchWorker.ABANDONED);
+    }
+  }
+
   /**
    * Runs a task on a worker while this thread watches.
    *
@@ -64,7 +74,8 @@ public final class WorkerPool implements AutoCloseable {
    * The same, and this thread also reports on the task about once a second.
    *
    * @param timeUp from when this holds, the task has as long to end as one handler may take
-   * @throws SearchInconclusive if it does not. Closing the crew then stops it at its next handler
+   * @throws SearchInconclusive if it does not, or if the heap stays full. Closing the pool then
+   *     stops it at its next handler
    */
   public <T> T supervise(Supplier<T> task, Runnable report, BooleanSupplier timeUp) {
     Future<T> future =
@@ -78,6 +89,7 @@ public final class WorkerPool implements AutoCloseable {
             });
     var ticks = new IdentityHashMap<WatchedCall, Integer>();
     long lateTicks = 0;
+    int fullReports = 0;
     for (long waits = 1; !future.isDone(); waits++) {
       try {
         await(future);
@@ -87,6 +99,10 @@ public final class WorkerPool implements AutoCloseable {
             throw new SearchInconclusive(SearchWorker.ABANDONED);
           }
           if (waits % TICKS_FOR_EACH_REPORT == 0) {
+            fullReports = Heap.wasFull() ? fullReports + 1 : 0;
+            if (fullReports > MOST_REPORTS_WITH_A_FULL_HEAP) {
+              Heap.requireRoom();
+            }
             report.run();
           }
         }
