@@ -82,6 +82,31 @@ class SecondJvmTest {
     assertThat(result.trace()).isPresent();
   }
 
+  static final class HangsHere extends Idle {
+    @Override
+    public void receive(Object message, Context context) {
+      while (jvm.equals("first") && !Thread.currentThread().isInterrupted()) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+  }
+
+  @Test
+  void norIsAHangAgainstTheClock() {
+    Options timed = OPTIONS.time(Duration.ofMinutes(1)).patience(Duration.ofSeconds(5));
+    Result result = between(() -> new Greeter("hang"), HangsHere::new).run(timed);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains("hang: ", "did not repeat: in another JVM");
+  }
+
+  @Test
+  void norALackOfProgressAgainstTheClock() {
+    Check check = between(Idle::new, Idle::new).finishes("elsewhere", _ -> !jvm.equals("first"));
+    Result result = check.run(OPTIONS.time(Duration.ofMinutes(1)));
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains("progress: elsewhere", "did not repeat: in another JVM");
+  }
+
   static final class Stalls extends Idle {
     @Override
     public void receive(Object message, Context context) {

@@ -25,6 +25,9 @@ public final class Aim {
   /** Enough to go before any other. */
   private static final double OVERDUE = 1000;
 
+  /** For a check that would otherwise be inconclusive. */
+  private static final double SHARES_WHEN_URGENT = 12;
+
   private record Entry(CpuScheduler.Share share, ProbeHits hits, int nearness) {}
 
   private final Probes probes;
@@ -63,7 +66,8 @@ public final class Aim {
     for (int index = 0; index < scores.length; index++) {
       Entry entry = entries.get(index);
       double reach = scores[index] / best;
-      boolean overdue = entry.share.isBehind() && entry.share.usedSeconds() < owedSeconds;
+      double shares = entry.share.isUrgent() ? SHARES_WHEN_URGENT : entry.share.isBehind() ? 1 : 0;
+      boolean overdue = entry.share.usedSeconds() < shares * owedSeconds;
       entry.share.emphasize(
           overdue
               ? OVERDUE

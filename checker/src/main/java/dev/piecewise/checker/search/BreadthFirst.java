@@ -152,6 +152,9 @@ final class BreadthFirst {
       } else {
         checkSession.coverage.cutBy(bound.name());
       }
+      if (checkSession.coverage.wantsRun()) {
+        checkSession.coverage.noteRun(pathTo(packedState, stateBlock));
+      }
       checkSession.resourceLimits.requireTimeNowAndThen(visited++);
       return !checkSession.workerPool.isStopped();
     }

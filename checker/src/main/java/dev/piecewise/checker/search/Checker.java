@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import java.io.IOException;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
@@ -52,6 +53,13 @@ public final class Checker {
   }
 
   Policy policy = Policy.PLAIN;
+
+  /** Where the runs to goals are kept from one search to the next, or null. */
+  Path goalsFolder;
+
+  /** Null without that folder. */
+  private GoalTraces goalTraces;
+
 
   private final Check check;
   private final Options options;
@@ -160,9 +168,20 @@ public final class Checker {
       if (result.verdict().passed()) {
         handIn(result.verdict(), this::writeSample);
       }
+      if (goalTraces != null && !isCalledOff()) {
+        keepRunsToGoals();
+      }
       return result;
     } catch (Counterexample found) {
       return violated(found);
+    }
+  }
+
+  private void keepRunsToGoals() {
+    try {
+      goalTraces.keep();
+    } catch (IOException e) {
+      System.err.println("The runs to the goals of " + check.name() + " could not be kept: " + e);
     }
   }
 
@@ -186,9 +205,13 @@ public final class Checker {
     try (var workerPool = new WorkerPool(options)) {
       checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       checkSession.aims = policy.aims();
+      if (goalsFolder != null) {
+        checkSession.coverage.keepRunsToGoals();
+        goalTraces = new GoalTraces(checkSession, goalsFolder);
+      }
       if (isOnAgenda()) {
         share.favourWhile(this::isBehind);
-        share.urgeWhile(() -> checkSession.schedules.sum() == 0);
+        share.urgeWhile(() -> checkSession.schedules.sum() == 0 || !lostGoals().isEmpty());
       }
       Verdict verdict =
           workerPool.supervise(
@@ -242,7 +265,21 @@ public final class Checker {
     };
   }
 
+  private List<String> lostGoals() {
+    return goalTraces == null ? List.of() : goalTraces.lost();
+  }
+
   private Result partial(List<String> missing) {
+    if (goalTraces != null) {
+      goalTraces.replay();
+    }
+    List<String> lost = lostGoals();
+    if (!lost.isEmpty()) {
+      covered.add(
+          "no longer reaches " + String.join(", ", lost)
+              + ", neither by the run that did nor by a new one. Check it without --time");
+      return result(Verdict.INCONCLUSIVE, null, null);
+    }
     covered.add(Result.PARTIAL + String.join(", ", missing));
     return result(Verdict.SAMPLED, null, null);
   }
@@ -422,6 +459,11 @@ public final class Checker {
   private void reportProgress() {
     options.progress().accept(check.name() + ": " + reach());
     pollConfirmation(this::writeSample);
+    // That neither delays an early find, nor leaves a lost goal without time to be found again.
+    if (goalTraces != null && policy.allowsPartial() && checkSession.resourceLimits.isPastHalfTime()) {
+      goalTraces.replay();
+      goalTraces.prepare();
+    }
   }
 
   private String reach() {

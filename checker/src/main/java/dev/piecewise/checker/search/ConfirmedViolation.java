@@ -172,7 +172,7 @@ record ConfirmedViolation(Violation violation, Path file) {
     return headline.contains("the predicate \"" + condition.name() + "\"");
   }
 
-  private static List<Condition> goalsOfStages(Search search) {
+  static List<Condition> goalsOfStages(Search search) {
     return search instanceof Search.Staged staged
         ? ImmutableLists.plus(goalsOfStages(staged.finder()), staged.goal())
         : List.of();

@@ -260,6 +260,9 @@ final class RunBatch {
       if (steps.taken() != null) {
         checkSession.coverage.marked(world.lastReaction().marks);
       }
+      if (checkSession.coverage.wantsRun()) {
+        checkSession.coverage.noteRun(world.history().steps());
+      }
       if (stateNovelty != null && world.history().length() < lastRestart) {
         remember(world, steps, stateNovelty, way.origin());
       }

@@ -20,6 +20,8 @@ record StartStates(CheckSession session) {
       search.run();
     }
     if (!search.found().isEmpty()) {
+      session.coverage.found(stage.goal().name());
+      session.coverage.noteRun(search.found().getFirst().steps());
       return search.found();
     }
     session.requireAllExplained();

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.search;
 
+import java.nio.file.Path;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
@@ -34,11 +35,15 @@ public final class TimeSlicedRunner {
   /** How many exhaustive searches may be at their memory limit together. */
   private static final int LARGE_SEARCHES = 4;
 
-  /** A check, and how to run it. Its threads, time and memory are those of the whole agenda. */
-  public record Item(Check check, Options options, boolean reported) {
+  /**
+   * A check, and how to run it. Its threads, time and memory are those of the whole agenda.
+   *
+   * @param goals null, or the folder that keeps a run to each goal for later searches
+   */
+  public record Item(Check check, Options options, boolean reported, Path goals) {
     /** One whose result is reported, and so must be confirmed in a second JVM. */
     public Item(Check check, Options options) {
-      this(check, options, true);
+      this(check, options, true, null);
     }
   }
 
@@ -163,6 +168,7 @@ public final class TimeSlicedRunner {
     try {
       var checker = new Checker(item.check, own, share, onViolation);
       checker.policy = policy;
+      checker.goalsFolder = item.goals;
       Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
         listener.accept(result);

@@ -126,7 +126,7 @@ public final class ReplayConfirmation implements AutoCloseable {
           "it cannot be replayed in another JVM, since it holds %s. Run it with its suite"
               .formatted(obstacle));
     }
-    Job job = result.violation().map(it -> submit(tracesOf(result, it), it)).orElse(sample);
+    Job job = result.violation().map(it -> submit(List.of(TraceFile.read(result.trace().orElseThrow())), it)).orElse(sample);
     Reply reply = job.reply().join().orElse(null);
     if (reply == null) {
       return result.doubted(ResourceLimits.OUT_OF_TIME + " before a replay in another JVM");
@@ -160,27 +160,6 @@ public final class ReplayConfirmation implements AutoCloseable {
       throw new CompositionError(
           "The code of %s is not deterministic: %s", suite.getSimpleName(), reply.refusal());
     }
-  }
-
-  /**
-   * To wait for a hang again, or to judge progress again, can take longer than a run may overrun.
-   * So against the clock only the steps that lead there are compared.
-   */
-  private List<Trace> tracesOf(Result result, Violation violation) {
-    Trace trace = TraceFile.read(result.trace().orElseThrow());
-    boolean hangs = violation.kind() == Violation.Kind.HANG;
-    if (options.time() == null || !(hangs || violation.kind() == Violation.Kind.PROGRESS)) {
-      return List.of(trace);
-    }
-    List<Trace.Entry> entries = trace.entries();
-    return hangs && entries.size() < 2
-        ? List.of() // It may be the first state that hangs.
-        : List.of(
-            new Trace(
-                trace.check(),
-                trace.suite(),
-                "",
-                entries.subList(0, entries.size() - (hangs ? 1 : 0))));
   }
 
   /** Takes the violation that the traces end in, or null. */

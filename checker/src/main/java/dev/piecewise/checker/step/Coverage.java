@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import java.util.Map;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.View;
@@ -17,6 +18,15 @@ public final class Coverage {
   private final AtomicInteger mostModelStates = new AtomicInteger();
   private volatile List<Condition> unreached;
 
+  /** The goals and marks that some thread has reached, even in a search that is disregarded. */
+  private final Set<String> everReached = ConcurrentHashMap.newKeySet();
+
+  /** Those whose finders have yet to say how they got there. */
+  private final Map<String, Thread> finders = new ConcurrentHashMap<>();
+
+  private final Map<String, List<Step>> runsToGoals = new ConcurrentHashMap<>();
+  private boolean keepsRuns;
+
   public Coverage(Check check) {
     this.check = check;
     unreached = check.goals();
@@ -32,14 +42,51 @@ public final class Coverage {
 
   private synchronized void reached(Condition goal) {
     unreached = unreached.stream().filter(other -> !other.equals(goal)).toList();
+    found(goal.name());
   }
 
   public void marked(List<String> names) {
     for (String name : names) {
       if (!marks.contains(name)) {
         marks.add(name);
+        if (check.marks().contains(name)) {
+          found(name);
+        }
       }
     }
+  }
+
+  /** Must be called before the search begins. */
+  public void keepRunsToGoals() {
+    keepsRuns = true;
+  }
+
+  /** Notes that this thread has reached a goal, a mark or the goal of a stage. */
+  public void found(String goal) {
+    if (everReached.add(goal) && keepsRuns) {
+      finders.put(goal, Thread.currentThread());
+    }
+  }
+
+  /** Whether this thread was the first to reach some goal, and should call {@link #noteRun}. */
+  public boolean wantsRun() {
+    return !finders.isEmpty() && finders.containsValue(Thread.currentThread());
+  }
+
+  public void noteRun(List<Step> steps) {
+    for (String goal : finders.keySet()) {
+      if (finders.remove(goal, Thread.currentThread())) {
+        runsToGoals.put(goal, steps);
+      }
+    }
+  }
+
+  public Map<String, List<Step>> runsToGoals() {
+    return Map.copyOf(runsToGoals);
+  }
+
+  public boolean hasEverReached(String goal) {
+    return everReached.contains(goal);
   }
 
   /** Notes that a bound kept a step from being taken. */

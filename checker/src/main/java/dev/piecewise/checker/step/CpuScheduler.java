@@ -56,9 +56,13 @@ public final class CpuScheduler {
       favoured = behind;
     }
 
-    /** One that has yet to finish a run has shown nothing at all. */
-    public void urgeWhile(BooleanSupplier empty) {
-      urgent = empty;
+    /** One that cannot pass as it stands, not even as a partial sample. */
+    public void urgeWhile(BooleanSupplier failing) {
+      urgent = failing;
+    }
+
+    public boolean isUrgent() {
+      return urgent.getAsBoolean();
     }
 
     public boolean isBehind() {

@@ -38,6 +38,11 @@ public final class ResourceLimits {
     return (limit != null && System.nanoTime() - startNanos > limit.toNanos()) || isCalledOff();
   }
 
+  public boolean isPastHalfTime() {
+    Duration limit = time;
+    return limit != null && System.nanoTime() - startNanos > limit.toNanos() / 2;
+  }
+
   /** Whether another search has found what all were looking for. */
   public boolean isCalledOff() {
     CpuScheduler.Share shared = share;

@@ -1,5 +1,6 @@
 package dev.piecewise.checker.trace;
 
+import java.nio.file.StandardCopyOption;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Step;
@@ -30,26 +31,40 @@ public final class TraceFile {
 
   /** Writes a trace into a folder, under a name that depends only on what it says. */
   public static Path write(Trace trace, Violation violation, Path folder) {
+    var notes = new StringBuilder("blames: " + violation.blames() + "\n");
+    violation.detail().lines().forEach(line -> notes.append("# ").append(line).append('\n'));
+    String body = textOf(trace, notes + "# To run it again: ./piecewise replay THIS-FILE\n");
+    try {
+      Path file =
+          Files.createDirectories(folder)
+              .resolve(trace.check().replaceAll("[^\\w.-]", "_") + "-" + checksumOf(body) + ".trace");
+      return Files.writeString(file, withChecksum(body));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write a trace in " + folder, e);
+    }
+  }
+
+  /** Writes a run without a violation. Another process sees the old file or the new one. */
+  public static void replace(Path file, Trace trace) throws IOException {
+    Path part = Files.createDirectories(file.getParent()).resolve(ProcessHandle.current().pid() + ".part");
+    Files.writeString(part, withChecksum(textOf(trace, "")));
+    Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static String withChecksum(String body) {
+    return body + CHECKSUM + checksumOf(body) + "\n";
+  }
+
+  private static String textOf(Trace trace, String notes) {
     var text = new StringBuilder(FORMAT + "\n");
     text.append("check: ").append(trace.check()).append('\n');
     text.append("suite: ").append(trace.suite()).append('\n');
     text.append("violation: ").append(trace.headline()).append('\n');
-    text.append("blames: ").append(violation.blames()).append('\n');
-    violation.detail().lines().forEach(line -> text.append("# ").append(line).append('\n'));
-    text.append("# To run it again: ./piecewise replay THIS-FILE\n\n");
+    text.append(notes).append('\n');
     for (int index = 0; index < trace.entries().size(); index++) {
       text.append(trace.entries().get(index).text(index + 1));
     }
-    String body = TraceText.encodable(text.append('\n').toString());
-    String checksum = checksumOf(body);
-    try {
-      Path file =
-          Files.createDirectories(folder)
-              .resolve(trace.check().replaceAll("[^\\w.-]", "_") + "-" + checksum + ".trace");
-      return Files.writeString(file, body + CHECKSUM + checksum + "\n");
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write a trace in " + folder, e);
-    }
+    return TraceText.encodable(text.append('\n').toString());
   }
 
   /**

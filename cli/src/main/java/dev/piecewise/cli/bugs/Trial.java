@@ -50,6 +50,7 @@ record Trial(
     var arguments = new ArrayList<>(List.of("check", "--all", "--no-diagnosis", "--json"));
     arguments.addAll(List.of("--time", search.time.toMillis() + "ms", "--seed", "" + seed));
     arguments.addAll(List.of("--threads", "" + search.threads, "--traces", folder.toString()));
+    arguments.addAll(List.of("--verdicts", folder.resolve("verdicts").toString()));
     arguments.addAll(search.selection);
     Path output = folder.resolve("output");
     run(planted, arguments, output);

@@ -522,7 +522,8 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         noStepRules ? check.withoutStepRules() : check,
         options()
             .suite(entry.suite())
-            .progress(line -> progressDisplay.update(check.name(), line)));
+            .progress(line -> progressDisplay.update(check.name(), line)),
+ true, verdicts.resolve("goals"));
   }
 
   /** A find calls the other checks off even if it then does not repeat. */

@@ -131,6 +131,23 @@ public class GateTest {
   }
 
   @Test
+  void anEditThatPutsAGoalOutOfReachHasNotPassed() throws Exception {
+    source =
+        source
+            .replace("choose(3);", "choose(3);\nif (sum == 2) context.mark(\"a refund\");")
+            .replace("of(\"b\")", "of(\"b\"), of(\"far\").reachesMark(\"a refund\")");
+    assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
+
+    source =
+        source
+            .replace("sum == 2", "sum == 3")
+            .replace("of(\"far\")", "of(\"far\").search(Search.deep(Bounds.standard(), 1L << 50, 5))");
+    JsonNode gate = check("12s");
+    assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+    assertThat(gate.at("/checks/2/covered").asText()).contains("no longer reaches a refund");
+  }
+
+  @Test
   void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
     source =
         source.replace(

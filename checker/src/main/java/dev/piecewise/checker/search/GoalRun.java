@@ -1,0 +1,163 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Bounds;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
+import dev.piecewise.checker.Search;
+import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.step.Choices;
+import dev.piecewise.checker.step.Step;
+import dev.piecewise.checker.step.StepInput;
+import dev.piecewise.checker.step.UserCallback;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One run of given steps, to see whether it reaches a goal before it leaves its check's bounds. */
+final class GoalRun {
+  private final CheckSession checkSession;
+  private final Check check;
+  private final String goal;
+
+  /** Empty if the goal is a mark. */
+  private final List<Condition> conditions;
+
+  private final World world;
+  private final List<Search> stages;
+
+  /** Each ends the stage with its index. */
+  private final List<Condition> goalsOfStages;
+
+  private int stage;
+  private int stepsBeforeStage;
+  private boolean reached;
+  private boolean outOfBounds;
+
+  private GoalRun(CheckSession checkSession, String goal) {
+    this.checkSession = checkSession;
+    this.goal = goal;
+    check = checkSession.check;
+    conditions = conditionsOf(check).stream().filter(it -> it.name().equals(goal)).toList();
+    world = checkSession.worldWithoutModel();
+    world.testInvariantsEvery(Integer.MAX_VALUE);
+    stages = stagesOf(check.search());
+    goalsOfStages = ConfirmedViolation.goalsOfStages(check.search());
+    look();
+  }
+
+  /** The names of a check's goals and marks, and of the goals of its stages. */
+  static List<String> goalsOf(Check check) {
+    return Stream.concat(conditionsOf(check).stream().map(Condition::name), check.marks().stream())
+        .toList();
+  }
+
+  private static List<Condition> conditionsOf(Check check) {
+    return ImmutableLists.concat(check.goals(), ConfirmedViolation.goalsOfStages(check.search()));
+  }
+
+  /** Whether a trace, perhaps of other code, can be followed to a goal. */
+  static boolean reaches(CheckSession checkSession, String goal, Trace trace) {
+    for (LooseReplay replay : LooseReplay.allOf(trace)) {
+      var run = new GoalRun(checkSession, goal);
+      replay.follow(run.world, run::take);
+      if (run.reached) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes the steps to a goal, or to the state in which an exhaustive search came upon a mark. */
+  static Optional<Trace> traceOf(CheckSession checkSession, String goal, List<Step> steps) {
+    var run = new GoalRun(checkSession, goal);
+    var entries = new ArrayList<Trace.Entry>();
+    steps.forEach(step -> entries.add(run.takeAndName(step)));
+    if (!run.reached) {
+      run.stepToMark().ifPresent(step -> entries.add(run.takeAndName(step)));
+    }
+    return run.reached ? Optional.of(new Trace(run.check.name(), "", "", entries)) : Optional.empty();
+  }
+
+  private Trace.Entry takeAndName(Step step) {
+    String name = Trace.Entry.nameOf(step.input(), world.possible());
+    take(step);
+    return new Trace.Entry(name, step.choices(), step.cut(), List.of());
+  }
+
+  private Optional<Step> stepToMark() {
+    Supplier<World> copies = world.copies();
+    for (StepInput input : world.possible()) {
+      if (input.cost() != null && world.spent(input.cost()) >= most(input.cost())) {
+        continue;
+      }
+      for (Choices choices = Choices.following(List.of()); choices != null; choices = choices.next()) {
+        checkSession.resourceLimits.requireTime();
+        World next = copies.get();
+        next.testInvariantsEvery(Integer.MAX_VALUE);
+        next.take(input, choices, Step.WHOLE);
+        if (hasJustMarked(next)) {
+          return Optional.of(next.history().last());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void take(Step step) {
+    checkSession.resourceLimits.requireTime();
+    // A search makes a cut handler's crash, and the loss of excess messages, part of one move.
+    if (world.dyingNode().isEmpty() && !(step.input() instanceof StepInput.Lose)) {
+      outOfBounds |=
+          (stages.get(stage) instanceof Search.Deep deep && world.history().length() - stepsBeforeStage >= deep.stepsEach())
+              || world.firstFalse(check.constraints()) != null;
+    }
+    world.take(step);
+    for (Bounds.Limit limit : Bounds.Limit.values()) {
+      outOfBounds |= world.spent(limit) > most(limit);
+    }
+    if (step.input() instanceof StepInput.DrawSettings) {
+      begin(stages.size() - 1);
+    }
+    if (!outOfBounds && world.dyingNode().isEmpty()) {
+      look();
+    }
+  }
+
+  private void look() {
+    reached = reached || isAtGoal();
+    if (stage < goalsOfStages.size() && UserCallback.holds(goalsOfStages.get(stage), world)) {
+      begin(stage + 1);
+      look();
+    }
+  }
+
+  private void begin(int next) {
+    stage = next;
+    stepsBeforeStage = world.history().length();
+    world.refreshBudgets();
+  }
+
+  private boolean isAtGoal() {
+    return conditions.isEmpty()
+        ? hasJustMarked(world)
+        : conditions.stream().anyMatch(it -> UserCallback.holds(it, world));
+  }
+
+  private boolean hasJustMarked(World state) {
+    return state.lastReaction() != null && state.lastReaction().marks.contains(goal);
+  }
+
+  private int most(Bounds.Limit limit) {
+    return stages.get(stage).bounds().most(limit);
+  }
+
+  private static List<Search> stagesOf(Search search) {
+    return search instanceof Search.Staged staged
+        ? ImmutableLists.plus(stagesOf(staged.finder()), staged.then())
+        : List.of(search);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.piecewise.checker.search;
+
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.DamagedTrace;
+import dev.piecewise.checker.Options;
+import dev.piecewise.checker.step.Counterexample;
+import dev.piecewise.checker.step.Coverage;
+import dev.piecewise.checker.step.ResourceLimits;
+import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.ViolationFound;
+import dev.piecewise.checker.step.WorkerPool;
+import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.trace.TraceFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Keeps a run to each goal of one check, from one search to the next. A short search cannot tell a
+ * rare goal from one that an edit has made unreachable, but the run that last reached it can.
+ */
+final class GoalTraces {
+  /** How long after the search's time these runs may still be taken. */
+  private static final Duration GRACE = Duration.ofSeconds(8);
+
+  private final Check check;
+  private final Options options;
+  private final Coverage coverage;
+  private final ResourceLimits resourceLimits;
+  private final Path folder;
+
+  /** The runs of this search that have been put into words. */
+  private final Map<String, Optional<Trace>> fresh = new HashMap<>();
+
+  /** The goals whose kept runs no longer reach them. Null until those have been tried. */
+  private volatile List<String> broken;
+
+  GoalTraces(CheckSession search, Path folderOfAll) {
+    check = search.check.withoutStepRules();
+    options = search.options;
+    coverage = search.coverage;
+    resourceLimits =
+        new ResourceLimits(options.time(options.time() == null ? null : options.time().plus(GRACE)));
+    folder = folderOfAll.resolve(fileNameOf(check.name()));
+  }
+
+  /** Takes the kept runs of the goals that the search has yet to reach, unless that was done. */
+  void replay() {
+    if (broken == null) {
+      broken =
+          GoalRun.goalsOf(check).stream()
+              .filter(goal -> !coverage.hasEverReached(goal) && Files.exists(fileOf(goal)))
+              .filter(goal -> !isReachedByKeptRun(goal))
+              .toList();
+    }
+  }
+
+  private boolean isReachedByKeptRun(String goal) {
+    try {
+      Trace trace = TraceFile.read(fileOf(goal));
+      return supervised(session -> GoalRun.reaches(session, goal, trace), false);
+    } catch (DamagedTrace _) {
+      return false;
+    }
+  }
+
+  /** The goals that an earlier search reached, and neither its run nor this search. Thread-safe. */
+  List<String> lost() {
+    List<String> tried = broken;
+    return tried == null
+        ? List.of()
+        : tried.stream().filter(goal -> !coverage.hasEverReached(goal)).toList();
+  }
+
+  /** Puts the runs found so far into words, so that little is left for {@link #keep}. */
+  void prepare() {
+    coverage
+        .runsToGoals()
+        .forEach(
+            (goal, steps) ->
+                fresh.computeIfAbsent(
+                    goal,
+                    _ -> supervised(session -> GoalRun.traceOf(session, goal, steps), Optional.empty())));
+  }
+
+  /** Replaces the kept runs of the goals that this search has reached. */
+  void keep() throws IOException {
+    prepare();
+    for (var each : fresh.entrySet()) {
+      if (each.getValue().isPresent()) {
+        TraceFile.replace(fileOf(each.getKey()), each.getValue().get());
+      }
+    }
+  }
+
+  private <T> T supervised(Function<CheckSession, T> run, T ifItFails) {
+    if (resourceLimits.isTimeUp()) {
+      return ifItFails;
+    }
+    try (var workerPool = new WorkerPool(options)) {
+      var session = new CheckSession(check, options, workerPool, resourceLimits);
+      return workerPool.supervise(() -> run.apply(session));
+    } catch (Counterexample | ViolationFound | SearchInconclusive _) {
+      return ifItFails;
+    }
+  }
+
+  private Path fileOf(String goal) {
+    return folder.resolve(fileNameOf(goal));
+  }
+
+  private static String fileNameOf(String name) {
+    return "%.100s-%s".formatted(name.replaceAll("[^\\w.-]", "_"), HexFormat.of().toHexDigits(name.hashCode()));
+  }
+}
