@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +95,32 @@ class BeyondTheMachineTest {
         "SCRATCH");
   }
 
+  static final class LateScribbler extends Idle {
+    static final Map<String, String> NOTES = new TreeMap<>();
+
+    int steps;
+
+    @Override
+    public void start(Context context) {
+      context.soon("step");
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      if (NOTES.isEmpty() && ++steps < 500) {
+        start(context);
+      } else {
+        NOTES.put("k", "v");
+        NOTES.clear();
+      }
+    }
+  }
+
+  @Test
+  void howeverLateThatHappens() {
+    assertNamed(between(LateScribbler::new, Idle::new), "LateScribbler.NOTES");
+  }
+
   static final class Link {
     static final Link CHAIN =
         Stream.iterate(new Link(null), Link::new).skip(50_000).findFirst().orElseThrow();
@@ -125,6 +156,24 @@ class BeyondTheMachineTest {
     public void start(Context context) {
       System.exit(0);
     }
+  }
+
+  @Test
+  void anExitOnAnotherThreadIsStoppedAndIsNoPass() {
+    for (boolean pooled : List.of(false, true)) {
+      Result result = OrdinaryCodeTest.inALibrary(() -> haltElsewhere(pooled)).run(OPTIONS);
+      assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
+    }
+  }
+
+  private static String haltElsewhere(boolean pooled) throws InterruptedException {
+    Executor executor = pooled ? ForkJoinPool.commonPool() : task -> new Thread(task).start();
+    var ended = new CountDownLatch(1);
+    var _ =
+        CompletableFuture.runAsync(() -> Runtime.getRuntime().halt(0), executor)
+            .whenComplete((_, _) -> ended.countDown());
+    ended.await();
+    return "done";
   }
 
   @Test

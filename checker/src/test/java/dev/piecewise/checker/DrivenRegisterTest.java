@@ -9,6 +9,9 @@ import dev.piecewise.checker.drive.Host;
 import dev.piecewise.checker.drive.Library;
 import dev.piecewise.checker.drive.Linearizable;
 import dev.piecewise.checker.drive.Run;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -82,6 +85,44 @@ class DrivenRegisterTest {
   void aFutureDoesNotSwallowWhatTheModelThrows() {
     assertThat(violationOf(check(1, true)).promise())
         .isEqualTo("the model of a register throws IllegalStateException");
+  }
+
+  /** Node 0 sends each number when its timer fires, and node 1 notes what arrives. */
+  static final class Counting implements Driver {
+    final List<Object> heard = new ArrayList<>();
+
+    @Override
+    public Node start(Host host) {
+      for (int number : host.node() == 0 ? List.of(1, 2, 3) : List.<Integer>of()) {
+        host.schedule(
+            "send",
+            Duration.ofSeconds(number),
+            () -> List.of(number, -number).forEach(it -> host.send(1, it)));
+      }
+      return (_, message) -> heard.add(message);
+    }
+  }
+
+  @Test
+  void aRunGoesOnIfLossesBringItBackWithinItsConstraints() {
+    Check check =
+        Check.named("test")
+            .drives(new Library("theirs", 2, _ -> new Counting()))
+            .faults(Faults.lossy())
+            .onlyWhile("one is in flight", view -> view.inFlight() <= 1);
+
+    assertThat(
+            violationOf(
+                    check.invariant(
+                        "two at most", view -> view.only(Counting.class).heard.size() <= 2))
+                .promise())
+        .isEqualTo("two at most");
+    assertThat(
+            check
+                .invariant("one of each pair", view -> view.only(Counting.class).heard.size() <= 3)
+                .run(OPTIONS)
+                .verdict())
+        .isEqualTo(Verdict.EXHAUSTED);
   }
 
   @Test

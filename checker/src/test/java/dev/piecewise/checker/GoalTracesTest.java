@@ -78,7 +78,8 @@ class GoalTracesTest {
 
   @Test
   void aMarkThatADeepSearchReached() {
-    reachAllGoalsOf(till(3).reachesMark("a refund").search(Search.deep(Bounds.standard(), 500, 20)));
+    reachAllGoalsOf(
+        till(3).reachesMark("a refund").search(Search.deep(Bounds.standard(), 500, 20)));
     assertLost(till(2).reachesMark("a refund").search(ENDLESS));
     assertLost(till(2).reachesMark("a refund").search(ENDLESS));
     assertPartial(till(RARELY).reachesMark("a refund").search(ENDLESS));
@@ -98,7 +99,8 @@ class GoalTracesTest {
   @Test
   void theGoalOfAStage() {
     Search staged =
-        Search.deep(Bounds.standard(), 1, 5).from("a refund", GoalTracesTest::hasRefunded, ENDLESS, 1);
+        Search.deep(Bounds.standard(), 1, 5)
+            .from("a refund", GoalTracesTest::hasRefunded, ENDLESS, 1);
     reachAllGoalsOf(till(3).search(staged));
     assertPartial(till(RARELY).search(staged));
     assertLost(till(2).search(staged));
@@ -125,6 +127,9 @@ class GoalTracesTest {
   void aGoalMayBeReachedInAnotherWay() {
     reachAllGoalsOf(till(3).reaches("a refund", GoalTracesTest::hasRefunded));
     assertPartial(
-        till(2).reaches("a refund", view -> view.inFlight() > 0).reachesMark("the moon").search(ENDLESS));
+        till(2)
+            .reaches("a refund", view -> view.inFlight() > 0)
+            .reachesMark("the moon")
+            .search(ENDLESS));
   }
 }

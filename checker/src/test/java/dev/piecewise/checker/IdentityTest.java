@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.value.ObjectSnapshot;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -141,6 +144,65 @@ class IdentityTest {
   void equalRecordsMayNotBeToldApart() {
     Violation refusal = violationOf(between(() -> new Greeter(1), () -> new Writer(true)));
     assertThat(refusal.promise()).contains("Writer.receive compares two equal values of Attempt");
+  }
+
+  private static boolean areSame(Object one, Object other) {
+    return one == other;
+  }
+
+  @Test
+  void norMayOtherEqualValues() {
+    for (Object value :
+        List.of(
+            "text",
+            128,
+            1.5,
+            Duration.ZERO,
+            Bytes.of("k"),
+            List.of(1),
+            Set.of(1, 2),
+            Map.of(1, 2))) {
+      Check check = busThat(_ -> Require.that(areSame(value, value), "it is the same"));
+      assertThat(violationOf(check).promise()).contains("compares two equal values");
+    }
+  }
+
+  @Test
+  void valuesOfWhichThereIsOnlyOneObjectMayBeCompared() {
+    for (Object value : List.of(true, 127, -128L, 'a', String.class, Verdict.SAMPLED)) {
+      Check check = busThat(_ -> Require.that(areSame(value, value), "it is the same"));
+      assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    }
+  }
+
+  static final class Updater extends Idle {
+    Object current = new Attempt("k");
+    int changes;
+
+    @Override
+    public void receive(Object message, Context context) {
+      Object next = new Attempt("k");
+      Object latest = current;
+      if (message.equals("assign")) {
+        if (latest != next) {
+          latest = next;
+        }
+        if (latest != current) {
+          current = latest;
+        }
+      } else if (next != current) {
+        changes++;
+        current = next;
+      }
+    }
+  }
+
+  @Test
+  void aComparisonMaySaveAnAssignmentButNothingElse() {
+    Result result = between(() -> new Greeter("assign"), Updater::new).run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(violationOf(between(() -> new Greeter("count"), Updater::new)).promise())
+        .contains("compares two equal values");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Machine;
 import dev.piecewise.machine.Require;
 import java.security.SecureRandom;
+import java.text.SimpleDateFormat;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -186,6 +188,21 @@ class JvmChoicesTest {
                 () -> System.class.getMethod("nanoTime").invoke(null).toString().length(),
                 "System.nanoTime"),
             machine("a date", () -> LocalDate.now(ZoneOffset.UTC).getDayOfMonth(), "LocalDate.now"),
+            machine("a hash in a format", () -> String.format("%h", Name.ANN).length(), "identity"),
+            machine(
+                "a parallel stream",
+                () -> IntStream.of(0, 1).parallel().findAny().orElseThrow(),
+                "IntStream.parallel"),
+            machine(
+                "the start of a century",
+                () ->
+                    (int)
+                        (new SimpleDateFormat("yy", Locale.ROOT)
+                                .get2DigitYearStart()
+                                .toInstant()
+                                .getEpochSecond()
+                            >> 24),
+                "get2DigitYearStart"),
             machine("a random id", () -> UUID.randomUUID().toString().length(), "UUID.randomUUID"),
             machine("entropy", () -> new SecureRandom().nextInt(1), "nextInt"),
             machine("a shuffle", JvmChoicesTest::shuffled, "Collections.shuffle"),

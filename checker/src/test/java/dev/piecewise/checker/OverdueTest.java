@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.drive.Driver;
+import dev.piecewise.checker.drive.Host;
+import dev.piecewise.checker.drive.Library;
+import dev.piecewise.checker.search.Checker;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.time.Duration;
@@ -36,6 +40,25 @@ class OverdueTest {
   void aSearchThatNeverLooksAtTheClockIsAbandoned() {
     assertThat(between(() -> new Greeter(1), Drawer::new).run(HURRIED).verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  /** Fails after 400 steps, none of which can be left out. Each try to do so costs a second. */
+  static final class Countdown implements Driver {
+    int left = 400;
+
+    @Override
+    public Node start(Host host) {
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      host.offer("count", () -> true, () -> Require.that(--left > 0, "some are left"));
+      return (_, _) -> {};
+    }
+  }
+
+  @Test
+  void theTraceOfALibraryIsShortenedOnlyUntilTheTimeIsUp() {
+    Check check = Check.named("test").drives(new Library("theirs", 1, _ -> new Countdown()));
+    Result result = new Checker(check, OPTIONS.time(Duration.ofSeconds(15))).runUnconfirmed();
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.VIOLATED);
   }
 
   static final class Ticker extends Idle {

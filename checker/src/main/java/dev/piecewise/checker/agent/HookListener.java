@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandles;
  * its own loader could define it before the boot loader has.
  */
 final class HookListener extends Hooks {
+  private static final int EXITS = Trap.EXITS.ordinal();
+
   private HookListener() {}
 
   static void install() {
@@ -20,9 +22,12 @@ final class HookListener extends Hooks {
 
   @Override
   protected Object onTrap(Object subject, Object detail, int trap) {
-    return Thread.currentThread() instanceof WatchedThread thread
-        ? thread.detector.onTrap(subject, detail, trap)
-        : subject;
+    if (Thread.currentThread() instanceof WatchedThread thread) {
+      return thread.detector.onTrap(subject, detail, trap);
+    } else if (trap == EXITS) {
+      ExitGuard.onExit();
+    }
+    return subject;
   }
 
   @Override

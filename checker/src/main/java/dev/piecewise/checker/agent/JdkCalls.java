@@ -35,6 +35,8 @@ enum JdkCalls {
           "java/util/concurrent/\\w*(ExecutorService|PoolExecutor|ForkJoinPool)"
               + "\\.(execute|submit|invoke|schedule)",
           "java/util/concurrent/Complet\\w+\\.\\w+Async\\(",
+          "java/util/[\\w/]+\\.parallel(Stream|SetAll|Prefix)?\\(",
+          "java/text/SimpleDateFormat\\.get2DigitYearStart\\(",
           "java/util/Timer\\.schedule");
 
   /** The exceptions within the pure packages. */

@@ -101,6 +101,11 @@ final class JdkTransformer implements ClassFileTransformer {
                       .fire(code.aload(0))
                       .checkcast(ClassDesc.of("java.util.stream.Stream"))),
           onThis("lang/Object", "toString", Trap.PRINTS),
+          new Hook(
+              "java/util/Formatter$FormatSpecifier",
+              "printHashCode\\(Ljava/util/Formatter;Ljava/lang/Object;",
+              false,
+              code -> Trap.HASHES.tell(code.aload(2))),
           onThis("lang/Runtime", "(exit|halt)\\(", Trap.EXITS),
           new Hook(
               "java/util/Random",

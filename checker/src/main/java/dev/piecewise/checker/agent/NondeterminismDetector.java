@@ -14,7 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -212,7 +212,7 @@ public final class NondeterminismDetector {
       }
       case EXITS -> {
         report("ends the JVM", _ -> true);
-        throw new IllegalStateException("Code that is being checked may not end the JVM.");
+        throw ExitGuard.refusal();
       }
       case COMPARES -> compares(subject, detail);
       case READS_STATIC -> readsStatic((String) detail, subject);
@@ -256,12 +256,15 @@ public final class NondeterminismDetector {
 
   /** Copies of states do not keep apart equal values, nor together the uses of one. */
   private void compares(Object one, Object other) {
-    if ((one instanceof Record || one instanceof Optional<?>)
-        && staticUses() != null
+    if (staticUses() != null
+        && ((WatchedThread) Thread.currentThread()).lacksIdentity(one)
+        && ((WatchedThread) Thread.currentThread()).lacksIdentity(other)
         && one.equals(other)) {
       report(
           "compares two equal values of "
-              + one.getClass().getSimpleName()
+              + (one instanceof Collection<?> || one instanceof Map<?, ?>
+                  ? "an immutable collection"
+                  : one.getClass().getSimpleName())
               + " with ==, and not by equals",
           stack -> !isInitializing(stack));
     }

@@ -6,15 +6,21 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -29,6 +35,7 @@ final class StateHooks {
   private static final int LONGEST_SHORTCUT = 20;
 
   private final List<Instruction> instructions = new ArrayList<>();
+  private final Map<Label, Integer> places = new HashMap<>();
   private final boolean isComparison;
   private int next;
 
@@ -43,6 +50,8 @@ final class StateHooks {
       for (CodeElement element : code) {
         if (element instanceof Instruction instruction) {
           instructions.add(instruction);
+        } else if (element instanceof LabelTarget target) {
+          places.put(target.label(), instructions.size());
         }
       }
     }
@@ -80,7 +89,7 @@ final class StateHooks {
     Instruction instruction = instructions.get(at);
     Opcode opcode = instruction.opcode();
     if (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE) {
-      return isComparison || leadsToEquals(at) ? null : Trap.COMPARES;
+      return isComparison || leadsToEquals(at) || onlySkipsAnAssignment(at) ? null : Trap.COMPARES;
     } else if (opcode == Opcode.PUTSTATIC) {
       return isUsers((FieldInstruction) instruction) ? Trap.WRITES_STATIC : null;
     }
@@ -109,6 +118,52 @@ final class StateHooks {
       }
     }
     return false;
+  }
+
+  /** In {@code if (next != current) current = next;} either way ends with an equal value. */
+  private boolean onlySkipsAnAssignment(int branch) {
+    var jump = (BranchInstruction) instructions.get(branch);
+    int store = endOfBody(branch, places.get(jump.target())) - 1;
+    if (jump.opcode() != Opcode.IF_ACMPEQ || store <= branch) {
+      return false;
+    }
+    // A store to a field has the path to its holder as a first operand.
+    var paths = new ArrayList<String>();
+    for (Instruction instruction : instructions.subList(branch + 1, store)) {
+      if (instruction instanceof LoadInstruction load) {
+        paths.add(" " + load.slot());
+      } else if (instruction.opcode() == Opcode.GETFIELD && !paths.isEmpty()) {
+        paths.add(" " + ((FieldInstruction) instruction).name().stringValue() + paths.removeLast());
+      } else {
+        return false;
+      }
+    }
+    if (instructions.get(store) instanceof StoreInstruction local && paths.size() == 1) {
+      paths.add(" " + local.slot());
+    } else if (instructions.get(store) instanceof FieldInstruction field
+        && field.opcode() == Opcode.PUTFIELD
+        && paths.size() == 2) {
+      paths.set(0, " " + field.name().stringValue() + paths.getFirst());
+    } else {
+      return false;
+    }
+    paths.sort(null);
+    return paths.equals(operandsOf(branch));
+  }
+
+  /** At the end of a loop or before an else, the body ends in a jump to its branch's target. */
+  private int endOfBody(int branch, int target) {
+    int at = branch + 1;
+    while (at < instructions.size() && at != target && !goesTo(at, target)) {
+      at++;
+    }
+    return at;
+  }
+
+  private boolean goesTo(int at, int target) {
+    return instructions.get(at) instanceof BranchInstruction jump
+        && jump.opcode() == Opcode.GOTO
+        && places.get(jump.target()) == target;
   }
 
   /** An instruction's two operands, sorted. Empty unless both are paths such as {@code a.b.c()}. */

@@ -18,12 +18,23 @@ public class WatchedThread extends Thread {
     setDaemon(true);
   }
 
+  @Override
+  public void run() {
+    ExitGuard.coverDescendants();
+    super.run();
+  }
+
   /**
    * What is equal for two objects just if they are alike in all that they hold. Null if that cannot
    * be told.
    */
   protected Object pictureOf(Object object) {
     return null;
+  }
+
+  /** Whether copies and merged states may put an equal object in this one's place. */
+  protected boolean lacksIdentity(Object object) {
+    return false;
   }
 
   /** Who is told of the static fields that machines use on this thread, or null. */

@@ -46,7 +46,12 @@ final class Execution implements Run {
   /** A driver's mistake, which ends the check even if the library catches it. Or null. */
   private CompositionError misuse;
 
-  /** How many of the messages in flight the predicates are to take for lost. */
+  /** So many of the messages from before some move never arrive. Which they are is left open. */
+  private record Losses(int before, int count) {}
+
+  private final List<Losses> losses = new ArrayList<>();
+
+  /** How many more of the messages in flight the predicates are to take for lost. */
   private int supposedLost;
 
   private boolean inFlightWasRead;
@@ -108,7 +113,27 @@ final class Execution implements Run {
     }
   }
 
+  /** If the constraints hold only once some messages are lost, the fewest that will do are lost. */
   private boolean isWithinConstraints() {
+    inFlightWasRead = false;
+    if (constraintsHold()) {
+      return true;
+    }
+    int losable = losable();
+    try {
+      for (supposedLost = 1; supposedLost <= losable; supposedLost++) {
+        if (constraintsHold()) {
+          losses.add(new Losses(moves, lost() + supposedLost));
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      supposedLost = 0;
+    }
+  }
+
+  private boolean constraintsHold() {
     for (Condition constraint : check.constraints()) {
       if (!UserCallback.holds(constraint, view)) {
         coverage.cutBy(constraint.name());
@@ -116,6 +141,29 @@ final class Execution implements Run {
       }
     }
     return true;
+  }
+
+  /** Zero unless a loss could change what the predicates have just said. */
+  private int losable() {
+    return inFlightWasRead && check.faults().network() == Faults.Network.LOSSY ? inFlight() : 0;
+  }
+
+  private int lost() {
+    return losses.isEmpty() ? 0 : losses.getLast().count;
+  }
+
+  /** Whether the messages that were lost can all be other ones. */
+  boolean mayArrive(LibraryAction message) {
+    for (Losses each : losses) {
+      if (message.number < each.before && undeliveredBefore(each.before) <= each.count) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long undeliveredBefore(int move) {
+    return sites.stream().flatMap(it -> it.inbox.stream()).filter(it -> it.number < move).count();
   }
 
   LibraryAction urgentAt(int node) {
@@ -201,8 +249,7 @@ final class Execution implements Run {
   private void judge() {
     inFlightWasRead = false;
     judgeState();
-    int losable =
-        inFlightWasRead && check.faults().network() == Faults.Network.LOSSY ? inFlight() : 0;
+    int losable = losable();
     try {
       for (supposedLost = 1; supposedLost <= losable; supposedLost++) {
         judgeState();
@@ -275,6 +322,7 @@ final class Execution implements Run {
   int inFlight() {
     inFlightWasRead = true;
     return sites.stream().mapToInt(simulatedNode -> simulatedNode.inbox.size()).sum()
+        - lost()
         - supposedLost;
   }
 

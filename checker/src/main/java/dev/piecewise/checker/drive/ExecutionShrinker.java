@@ -3,6 +3,7 @@ package dev.piecewise.checker.drive;
 import dev.piecewise.checker.module.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Shortens a failing run by leaving steps out, for as long as the same promise still breaks. */
@@ -12,10 +13,12 @@ final class ExecutionShrinker {
 
   private final LibraryCheck libraryCheck;
   private final String headline;
+  private final BooleanSupplier timeUp;
   private Execution best;
   private long work;
 
-  ExecutionShrinker(LibraryCheck libraryCheck, Execution failed) {
+  ExecutionShrinker(LibraryCheck libraryCheck, Execution failed, BooleanSupplier timeUp) {
+    this.timeUp = timeUp;
     this.libraryCheck = libraryCheck;
     best = failed;
     headline = failed.violation().headline();
@@ -67,6 +70,9 @@ final class ExecutionShrinker {
   }
 
   private boolean attempt(List<ExecutionStep> steps, int most) {
+    if (timeUp.getAsBoolean()) {
+      return false;
+    }
     work += steps.size();
     var execution = new Execution(libraryCheck, false);
     for (int node = 0; node < libraryCheck.library.nodes(); node++) {

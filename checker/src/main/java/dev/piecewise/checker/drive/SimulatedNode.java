@@ -59,7 +59,7 @@ final class SimulatedNode {
     if (urgent != null) {
       moves.add(urgent);
     } else {
-      deliverable.removeIf(message -> message.lost);
+      deliverable.removeIf(message -> message.lost || !execution.mayArrive(message));
       boolean mayCopy = !deliverable.isEmpty() && execution.mayCopy();
       for (LibraryAction message : deliverable) {
         moves.add(message);

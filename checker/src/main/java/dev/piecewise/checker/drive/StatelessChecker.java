@@ -137,7 +137,9 @@ public final class StatelessChecker {
     Execution shown = libraryCheck.repeat(failure.steps());
     // Code that is not deterministic explains any other symptom.
     LibraryCheck.requireEnd(headline, shown);
-    shown = libraryCheck.repeat(new ExecutionShrinker(libraryCheck, shown).shorten().steps);
+    shown =
+        libraryCheck.repeat(
+            new ExecutionShrinker(libraryCheck, shown, this::isPastItsTime).shorten().steps);
     LibraryCheck.requireEnd(headline, shown);
     libraryCheck.audit(shown);
     Violation violation = shown.violation();
@@ -147,6 +149,12 @@ public final class StatelessChecker {
                 failure.run() + 1, runStatistics, failure.steps().size(), shown.steps.size());
     return result(
         Verdict.VIOLATED, summary, violation, write(violation, LibraryCheck.entriesOf(shown)));
+  }
+
+  /** Its own find calls all searches off, which is no reason to leave a trace long. */
+  private boolean isPastItsTime() {
+    return options.time() != null
+        && resourceLimits.elapsedSeconds() > options.time().toMillis() / 1e3;
   }
 
   /** The last step is named and not taken. */

@@ -78,6 +78,16 @@ final class CrashSuccessors {
     return !possible.isEmpty();
   }
 
+  /** Whether one of the possible crashes damages a disk. */
+  boolean includeDamage() {
+    for (int index = possible.nextSetBit(0); index >= 0; index = possible.nextSetBit(index + 1)) {
+      if (all.get(index).crash().damagesDisk()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void ofAnyNode(PackedState packedState) {
     for (int index = possible.nextSetBit(0); index >= 0; index = possible.nextSetBit(index + 1)) {
       crash(index, packedState, internTables.nothingSeen);

@@ -30,13 +30,17 @@ public final class PackedView extends StateView {
 
   PackedView of(PackedState shown) {
     packedState = shown;
-    misled = false;
     return this;
   }
 
-  /** Whether a predicate has counted this state's messages, although losses are being left out. */
-  public boolean hasMisled() {
-    return misled;
+  /**
+   * Whether a predicate has counted messages since the last call, although losses are being left
+   * out.
+   */
+  public boolean takeMisled() {
+    boolean was = misled;
+    misled = false;
+    return was;
   }
 
   LocalState localState(int slot) {

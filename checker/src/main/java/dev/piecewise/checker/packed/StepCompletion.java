@@ -24,11 +24,15 @@ final class StepCompletion {
     mostQueued = successorRules.bounds().most(Limit.QUEUED);
   }
 
-  void offer(PackedState next, Observation seen) {
-    packedTransition.observation = seen;
+  void observe(PackedState next, Observation seen) {
     if (seen != internTables.nothingSeen && !internTables.closedSystem.explaining) {
       next.observers = internTables.observers(next.observers).after(seen).number;
     }
+  }
+
+  void offer(PackedState next, Observation seen) {
+    packedTransition.observation = seen;
+    observe(next, seen);
     if (next.letterCount <= mostInFlight && next.letterCount <= mostQueued) {
       sink.accept(next);
       return;

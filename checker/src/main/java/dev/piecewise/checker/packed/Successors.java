@@ -1,6 +1,8 @@
 package dev.piecewise.checker.packed;
 
 import dev.piecewise.checker.Bounds.Limit;
+import dev.piecewise.checker.Check;
+import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Event;
 import dev.piecewise.checker.Faults;
 import dev.piecewise.checker.step.AddressOwner;
@@ -35,6 +37,11 @@ public final class Successors {
   private final CrashSuccessors crashSuccessors;
   private final SleepSetReduction sleepSetReduction;
   private final PackedState next = new PackedState();
+
+  /** The state after a whole handler, while its cuts are being chosen. */
+  private final PackedState whole = new PackedState();
+
+  private final PackedView viewOfWhole;
   private PackedState packedState;
   private boolean merged;
 
@@ -46,6 +53,7 @@ public final class Successors {
     this.successorRules = successorRules;
     boundCounters = new BoundCounters(successorRules.bounds());
     view = new PackedView(internTables, successorRules, boundCounters);
+    viewOfWhole = new PackedView(internTables, successorRules, boundCounters);
     stepCompletion = new StepCompletion(internTables, successorRules, packedTransition);
     crashSuccessors =
         new CrashSuccessors(
@@ -146,7 +154,7 @@ public final class Successors {
     AddressOwner target = internTables.closedSystem.route(created.machine());
     if (target != null && internTables.closedSystem.isSubject(target.part())) {
       next.copyFrom(from);
-      create(target);
+      create(target, next);
       stepCompletion.offer(
           next,
           internTables.then(
@@ -244,14 +252,15 @@ public final class Successors {
         next.remove(consumed);
       }
       HandlerOutcome.Effect[] effects = handlerOutcome.effects();
+      boolean cutsEverywhere =
+          crashSuccessors.arePossible() && effects.length > 0 && !mayCrashAfter(handlerOutcome);
       for (int at = 0; at < effects.length; at++) {
-        if (crashSuccessors.arePossible()
-            && (effects[at].worthCutting() || !mayCrashAfter(effects))) {
+        if (crashSuccessors.arePossible() && (effects[at].worthCutting() || cutsEverywhere)) {
           packedTransition.cut = at;
           crashSuccessors.of(effects[at].node(), next, handlerOutcome.seen()[at]);
           packedTransition.cut = Step.WHOLE;
         }
-        apply(effects[at]);
+        apply(effects[at], next);
       }
       if (!redundant) {
         next.asleep = sleepSetReduction.asleepAfter(handlerOutcome.footprint());
@@ -261,25 +270,43 @@ public final class Successors {
   }
 
   /** Whether a crash after a whole handler can take the place of one inside it. */
-  private boolean mayCrashAfter(HandlerOutcome.Effect[] effects) {
+  private boolean mayCrashAfter(HandlerOutcome handlerOutcome) {
     return successorRules.reductions()
-        && packedState.localLetterCount(internTables) + effects.length
-            <= successorRules.bounds().most(Limit.QUEUED);
+        && packedState.localLetterCount(internTables) + handlerOutcome.effects().length
+            <= successorRules.bounds().most(Limit.QUEUED)
+        && keepsAssumptions(handlerOutcome);
   }
 
-  private void apply(HandlerOutcome.Effect effect) {
+  private boolean keepsAssumptions(HandlerOutcome handlerOutcome) {
+    Check check = internTables.closedSystem.check;
+    List<Condition> guards = crashSuccessors.includeDamage() ? check.damageGuards() : List.of();
+    if (internTables.closedSystem.explaining
+        || (check.constraints().isEmpty() && guards.isEmpty())) {
+      return true;
+    }
+    whole.copyFrom(next);
+    for (HandlerOutcome.Effect effect : handlerOutcome.effects()) {
+      apply(effect, whole);
+    }
+    stepCompletion.observe(whole, handlerOutcome.seen()[handlerOutcome.effects().length]);
+    PackedView after = viewOfWhole.of(whole);
+    return after.firstFalse(check.constraints()) == null && after.firstFalse(guards) == null;
+  }
+
+  private void apply(HandlerOutcome.Effect effect, PackedState state) {
     if (effect.leaves()) {
       return;
     }
     if (effect.letter() == null) {
-      create(effect.target());
+      create(effect.target(), state);
     } else {
-      next.post(effect.letter(), internTables, successorRules.mostCopies());
+      state.post(effect.letter(), internTables, successorRules.mostCopies());
     }
   }
 
-  private void create(AddressOwner target) {
-    next.setSlot(
-        target.slot, internTables.localState(target.slot, next.slot(target.slot)).created().number);
+  private void create(AddressOwner target, PackedState state) {
+    state.setSlot(
+        target.slot,
+        internTables.localState(target.slot, state.slot(target.slot)).created().number);
   }
 }

@@ -38,6 +38,7 @@ final class BreadthFirst {
   private final Map<Bytes, StepHistory> starts = new HashMap<>();
   private final List<List<StateBlock>> levels = new ArrayList<>();
   private volatile boolean misled;
+  private volatile boolean misledGoal;
 
   BreadthFirst(
       CheckSession checkSession, InternTables internTables, Bounds bounds, boolean reductions) {
@@ -47,9 +48,17 @@ final class BreadthFirst {
     seen = new StateSet(checkSession.workerPool, checkSession.options);
   }
 
-  /** Whether an invariant looked at something that a reduction assumes nobody looks at. */
+  /**
+   * Whether an invariant or an assumption looked at something that a reduction assumes nobody looks
+   * at.
+   */
   boolean hasMisled() {
     return misled;
+  }
+
+  /** The same for a goal, which matters only if one was missed. */
+  boolean mayHaveHiddenAGoal() {
+    return misledGoal && !checkSession.coverage.missing().isEmpty();
   }
 
   long states() {
@@ -142,15 +151,19 @@ final class BreadthFirst {
     private boolean visit() {
       PackedView view = successors.view(packedState);
       view.requireInvariants();
-      if (view.hasMisled()) {
-        misled = true;
-      }
+      boolean counted = view.takeMisled();
       checkSession.coverage.visit(view);
+      if (view.takeMisled() && !misledGoal) {
+        misledGoal = true;
+      }
       Condition bound = view.firstFalse(checkSession.check.constraints());
       if (bound == null) {
         successors.expand(packedState, sink);
       } else {
         checkSession.coverage.cutBy(bound.name());
+      }
+      if (view.takeMisled() || counted) {
+        misled = true;
       }
       if (checkSession.coverage.wantsRun()) {
         checkSession.coverage.noteRun(pathTo(packedState, stateBlock));

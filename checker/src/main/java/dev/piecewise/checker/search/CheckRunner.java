@@ -45,8 +45,8 @@ public final class CheckRunner {
   private static Checker checker(
       TimeSlicedRunner.Item item, int abreast, CpuScheduler cpuScheduler) {
     Options own = item.options().memoryBytes(item.options().memoryBytes() / abreast);
-    var checker = new Checker(
-        item.check(), own, abreast == 1 ? null : cpuScheduler.new Share(1), () -> {});
+    var checker =
+        new Checker(item.check(), own, abreast == 1 ? null : cpuScheduler.new Share(1), () -> {});
     checker.goalsFolder = item.goals();
     return checker;
   }

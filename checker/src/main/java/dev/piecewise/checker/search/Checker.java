@@ -1,6 +1,5 @@
 package dev.piecewise.checker.search;
 
-import java.io.IOException;
 import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.CompositionError;
@@ -9,6 +8,7 @@ import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.Verdict;
 import dev.piecewise.checker.Violation;
+import dev.piecewise.checker.agent.ExitGuard;
 import dev.piecewise.checker.agent.StaticInitializers;
 import dev.piecewise.checker.drive.StatelessChecker;
 import dev.piecewise.checker.packed.InternTables;
@@ -20,6 +20,7 @@ import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.world.StepHistory;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +61,6 @@ public final class Checker {
   /** Null without that folder. */
   private GoalTraces goalTraces;
 
-
   private final Check check;
   private final Options options;
 
@@ -100,10 +100,17 @@ public final class Checker {
 
   /** Searches, and has what it finds confirmed in a second JVM. */
   public Result run() {
-    Result result = runAndReplay();
-    return result.verdict().passed() && checkSession != null
-        ? checkSession.workerPool.staticState.objection().map(result::doubted).orElse(result)
-        : result;
+    try (var exitGuard = ExitGuard.open()) {
+      Result result = runAndReplay();
+      if (!result.verdict().passed()) {
+        return result;
+      }
+      return Optional.ofNullable(checkSession)
+          .flatMap(session -> session.workerPool.staticState.objection())
+          .or(exitGuard::objection)
+          .map(result::doubted)
+          .orElse(result);
+    }
   }
 
   private Result runAndReplay() {
@@ -276,7 +283,8 @@ public final class Checker {
     List<String> lost = lostGoals();
     if (!lost.isEmpty()) {
       covered.add(
-          "no longer reaches " + String.join(", ", lost)
+          "no longer reaches "
+              + String.join(", ", lost)
               + ", neither by the run that did nor by a new one. Check it without --time");
       return result(Verdict.INCONCLUSIVE, null, null);
     }
@@ -434,7 +442,7 @@ public final class Checker {
       checkSession.coverage.forgetCuts();
       pass = new BreadthFirst(checkSession, internTables, bounds, options.reductions());
       pass.run(starts);
-      if (pass.hasMisled()) {
+      if (pass.hasMisled() || (bounds.equals(target) && pass.mayHaveHiddenAGoal())) {
         pass = new BreadthFirst(checkSession, internTables, bounds, false);
         pass.run(starts);
       }
@@ -460,7 +468,9 @@ public final class Checker {
     options.progress().accept(check.name() + ": " + reach());
     pollConfirmation(this::writeSample);
     // That neither delays an early find, nor leaves a lost goal without time to be found again.
-    if (goalTraces != null && policy.allowsPartial() && checkSession.resourceLimits.isPastHalfTime()) {
+    if (goalTraces != null
+        && policy.allowsPartial()
+        && checkSession.resourceLimits.isPastHalfTime()) {
       goalTraces.replay();
       goalTraces.prepare();
     }

@@ -33,7 +33,7 @@ final class GoalRun {
   private final List<Condition> goalsOfStages;
 
   private int stage;
-  private int stepsBeforeStage;
+  private final long[] spentInEarlierStages = new long[Bounds.Limit.values().length];
   private boolean reached;
   private boolean outOfBounds;
 
@@ -79,7 +79,9 @@ final class GoalRun {
     if (!run.reached) {
       run.stepToMark().ifPresent(step -> entries.add(run.takeAndName(step)));
     }
-    return run.reached ? Optional.of(new Trace(run.check.name(), "", "", entries)) : Optional.empty();
+    return run.reached
+        ? Optional.of(new Trace(run.check.name(), "", "", entries))
+        : Optional.empty();
   }
 
   private Trace.Entry takeAndName(Step step) {
@@ -94,7 +96,9 @@ final class GoalRun {
       if (input.cost() != null && world.spent(input.cost()) >= most(input.cost())) {
         continue;
       }
-      for (Choices choices = Choices.following(List.of()); choices != null; choices = choices.next()) {
+      for (Choices choices = Choices.following(List.of());
+          choices != null;
+          choices = choices.next()) {
         checkSession.resourceLimits.requireTime();
         World next = copies.get();
         next.testInvariantsEvery(Integer.MAX_VALUE);
@@ -112,7 +116,7 @@ final class GoalRun {
     // A search makes a cut handler's crash, and the loss of excess messages, part of one move.
     if (world.dyingNode().isEmpty() && !(step.input() instanceof StepInput.Lose)) {
       outOfBounds |=
-          (stages.get(stage) instanceof Search.Deep deep && world.history().length() - stepsBeforeStage >= deep.stepsEach())
+          world.history().length() >= stages.stream().mapToLong(GoalRun::mostSteps).sum()
               || world.firstFalse(check.constraints()) != null;
     }
     world.take(step);
@@ -137,7 +141,9 @@ final class GoalRun {
 
   private void begin(int next) {
     stage = next;
-    stepsBeforeStage = world.history().length();
+    for (Bounds.Limit limit : Bounds.Limit.values()) {
+      spentInEarlierStages[limit.ordinal()] += world.spent(limit);
+    }
     world.refreshBudgets();
   }
 
@@ -151,8 +157,17 @@ final class GoalRun {
     return state.lastReaction() != null && state.lastReaction().marks.contains(goal);
   }
 
-  private int most(Bounds.Limit limit) {
-    return stages.get(stage).bounds().most(limit);
+  /** Stages pool their budgets, since one may have copied a message of another in hindsight. */
+  private long most(Bounds.Limit limit) {
+    long most = -spentInEarlierStages[limit.ordinal()];
+    for (Search each : stages) {
+      most += each.bounds().most(limit);
+    }
+    return most;
+  }
+
+  private static long mostSteps(Search search) {
+    return search instanceof Search.Deep deep ? deep.stepsEach() : Bounds.UNLIMITED;
   }
 
   private static List<Search> stagesOf(Search search) {

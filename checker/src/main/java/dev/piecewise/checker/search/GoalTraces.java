@@ -47,7 +47,8 @@ final class GoalTraces {
     options = search.options;
     coverage = search.coverage;
     resourceLimits =
-        new ResourceLimits(options.time(options.time() == null ? null : options.time().plus(GRACE)));
+        new ResourceLimits(
+            options.time(options.time() == null ? null : options.time().plus(GRACE)));
     folder = folderOfAll.resolve(fileNameOf(check.name()));
   }
 
@@ -87,7 +88,9 @@ final class GoalTraces {
             (goal, steps) ->
                 fresh.computeIfAbsent(
                     goal,
-                    _ -> supervised(session -> GoalRun.traceOf(session, goal, steps), Optional.empty())));
+                    _ ->
+                        supervised(
+                            session -> GoalRun.traceOf(session, goal, steps), Optional.empty())));
   }
 
   /** Replaces the kept runs of the goals that this search has reached. */
@@ -117,6 +120,7 @@ final class GoalTraces {
   }
 
   private static String fileNameOf(String name) {
-    return "%.100s-%s".formatted(name.replaceAll("[^\\w.-]", "_"), HexFormat.of().toHexDigits(name.hashCode()));
+    return "%.100s-%s"
+        .formatted(name.replaceAll("[^\\w.-]", "_"), HexFormat.of().toHexDigits(name.hashCode()));
   }
 }

@@ -38,7 +38,8 @@ final class LooseReplay {
   private final AddedSteps added;
   private final Set<String> knownWords;
 
-  private LooseReplay(Trace trace, StepMatching matching, AddedSteps added, Set<String> knownWords) {
+  private LooseReplay(
+      Trace trace, StepMatching matching, AddedSteps added, Set<String> knownWords) {
     this.trace = trace;
     this.matching = matching;
     this.added = added;
@@ -83,7 +84,9 @@ final class LooseReplay {
 
   private void takeAdded(World world, Consumer<Step> take, Predicate<StepInput> wanted) {
     for (int taken = 0;
-        added != AddedSteps.NONE && taken < MOST_ADDED_STEPS_IN_A_ROW && takeOne(world, take, wanted);
+        added != AddedSteps.NONE
+            && taken < MOST_ADDED_STEPS_IN_A_ROW
+            && takeOne(world, take, wanted);
         taken++) {}
   }
 

@@ -1,6 +1,5 @@
 package dev.piecewise.checker.search;
 
-import java.nio.file.Path;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.Result;
@@ -8,6 +7,7 @@ import dev.piecewise.checker.Search;
 import dev.piecewise.checker.aim.Aim;
 import dev.piecewise.checker.aim.Probes;
 import dev.piecewise.checker.step.CpuScheduler;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -18,11 +18,15 @@ public final class TraceUpdater {
   /** Writes an exact trace of the same violation to the options' folder, if a try ends in it. */
   public static Optional<Path> update(Check check, Trace trace, Options options) {
     return LooseReplay.allOf(trace).stream()
-        .flatMap(replay -> attempt(replay, check.forTraceOf(trace.headline()), trace.headline(), options).stream())
+        .flatMap(
+            replay ->
+                attempt(replay, check.forTraceOf(trace.headline()), trace.headline(), options)
+                    .stream())
         .findFirst();
   }
 
-  private static Optional<Path> attempt(LooseReplay replay, Check check, String headline, Options options) {
+  private static Optional<Path> attempt(
+      LooseReplay replay, Check check, String headline, Options options) {
     try (var workerPool = new WorkerPool(options)) {
       var checkSession = new CheckSession(check, options, workerPool, new ResourceLimits(options));
       try {

@@ -126,7 +126,11 @@ public final class ReplayConfirmation implements AutoCloseable {
           "it cannot be replayed in another JVM, since it holds %s. Run it with its suite"
               .formatted(obstacle));
     }
-    Job job = result.violation().map(it -> submit(List.of(TraceFile.read(result.trace().orElseThrow())), it)).orElse(sample);
+    Job job =
+        result
+            .violation()
+            .map(it -> submit(List.of(TraceFile.read(result.trace().orElseThrow())), it))
+            .orElse(sample);
     Reply reply = job.reply().join().orElse(null);
     if (reply == null) {
       return result.doubted(ResourceLimits.OUT_OF_TIME + " before a replay in another JVM");

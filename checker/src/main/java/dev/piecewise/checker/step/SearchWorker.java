@@ -3,6 +3,7 @@ package dev.piecewise.checker.step;
 import dev.piecewise.checker.agent.WatchedThread;
 import dev.piecewise.checker.value.CannotCopy;
 import dev.piecewise.checker.value.ObjectSnapshot;
+import dev.piecewise.checker.value.Values;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -40,6 +41,11 @@ public final class SearchWorker extends WatchedThread {
     } catch (CannotCopy _) {
       return null;
     }
+  }
+
+  @Override
+  protected boolean lacksIdentity(Object object) {
+    return Values.lacksIdentity(object);
   }
 
   void abandon() {

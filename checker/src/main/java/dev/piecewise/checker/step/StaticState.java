@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The static fields that one search uses. They are part of no state, so if one changes, it carries
@@ -15,9 +14,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class StaticState implements StaticUses {
   private record FirstSight(Object value, ReachableContents contents) {}
 
-  // A change may be undone before the search ends, so a field's first reads also compare it.
-  private static final int MOST_COMPARISONS = 200;
-  private static final int MOST_PARTS_COMPARED = 20_000;
+  /** A change may be undone before the search ends, so reads compare too: all, up to this size. */
+  private static final int MOST_PARTS_FOR_EACH_READ = 256;
+
+  /** A larger field is compared at its first reads, and then as seldom as it is large. */
+  private static final int PARTS_FOR_FIRST_READS = 20_000;
 
   private static final String CHANGED =
       "static state has changed, which all nodes and runs share: ";
@@ -27,18 +28,35 @@ public final class StaticState implements StaticUses {
   private static final Map<String, FirstSight> FIRST_SIGHTS = new ConcurrentHashMap<>();
   private static final Set<String> CHANGED_FIELDS = ConcurrentHashMap.newKeySet();
 
-  /** Each with how many more of its reads are to compare it. */
-  private final Map<String, AtomicInteger> used = new ConcurrentHashMap<>();
+  /** A field that this search uses. Threads may lose counts, which only shifts a comparison. */
+  private static final class Use {
+    /** Zero if its contents need no comparing. */
+    private final int parts;
+
+    private long reads;
+
+    Use(int parts) {
+      this.parts = parts;
+    }
+
+    boolean comparesThisRead() {
+      return parts <= MOST_PARTS_FOR_EACH_READ
+          ? parts > 0
+          : ++reads * parts <= PARTS_FOR_FIRST_READS || reads % parts == 0;
+    }
+  }
+
+  private final Map<String, Use> used = new ConcurrentHashMap<>();
 
   StaticState() {}
 
   @Override
   public boolean readAgain(String field) {
-    AtomicInteger left = used.get(field);
-    if (left != null && left.get() > 0) {
-      left.set(hasChanged(field) ? 0 : left.get() - 1);
+    Use use = used.get(field);
+    if (use != null && use.comparesThisRead() && hasChanged(field)) {
+      used.put(field, new Use(0));
     }
-    return left != null;
+    return use != null;
   }
 
   @Override
@@ -51,15 +69,13 @@ public final class StaticState implements StaticUses {
           (first, now) -> first.value == value ? first : now);
     }
     ReachableContents contents = FIRST_SIGHTS.get(field).contents;
-    used.putIfAbsent(
-        field,
-        new AtomicInteger(Math.min(MOST_COMPARISONS, MOST_PARTS_COMPARED / contents.size())));
+    used.putIfAbsent(field, new Use(contents.mayChange() ? contents.size() : 0));
   }
 
   @Override
   public void written(String field) {
     CHANGED_FIELDS.add(field);
-    used.putIfAbsent(field, new AtomicInteger());
+    used.putIfAbsent(field, new Use(0));
   }
 
   /** Why the search cannot pass, if any of them has changed. */

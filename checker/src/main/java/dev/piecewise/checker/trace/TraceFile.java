@@ -1,6 +1,5 @@
 package dev.piecewise.checker.trace;
 
-import java.nio.file.StandardCopyOption;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Violation;
 import dev.piecewise.checker.step.Step;
@@ -11,6 +10,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,7 +37,8 @@ public final class TraceFile {
     try {
       Path file =
           Files.createDirectories(folder)
-              .resolve(trace.check().replaceAll("[^\\w.-]", "_") + "-" + checksumOf(body) + ".trace");
+              .resolve(
+                  trace.check().replaceAll("[^\\w.-]", "_") + "-" + checksumOf(body) + ".trace");
       return Files.writeString(file, withChecksum(body));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write a trace in " + folder, e);
@@ -46,7 +47,8 @@ public final class TraceFile {
 
   /** Writes a run without a violation. Another process sees the old file or the new one. */
   public static void replace(Path file, Trace trace) throws IOException {
-    Path part = Files.createDirectories(file.getParent()).resolve(ProcessHandle.current().pid() + ".part");
+    Path part =
+        Files.createDirectories(file.getParent()).resolve(ProcessHandle.current().pid() + ".part");
     Files.writeString(part, withChecksum(textOf(trace, "")));
     Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
   }

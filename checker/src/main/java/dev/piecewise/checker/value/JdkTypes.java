@@ -84,6 +84,17 @@ final class JdkTypes {
     return VALUES.contains(type);
   }
 
+  /** Whether the JDK keeps just one object for this value. */
+  static boolean isCanonical(Object value) {
+    return switch (value) {
+      case Enum<?> _, Class<?> _, Currency _, Boolean _, Byte _ -> true;
+      case Short _, Integer _, Long _ ->
+          ((Number) value).longValue() == ((Number) value).byteValue();
+      case Character character -> character <= Byte.MAX_VALUE;
+      default -> false;
+    };
+  }
+
   /** Whether it can be copied field by field. */
   static boolean isPlainObject(Class<?> type) {
     return PLAIN_OBJECTS.contains(type);

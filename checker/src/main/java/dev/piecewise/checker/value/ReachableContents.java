@@ -10,12 +10,26 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What an object leads to, only so as to tell later whether that has changed. Unlike an {@link
  * ObjectSnapshot} it takes any graph, of any depth, and calls no constructor.
  */
 public final class ReachableContents {
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return Stream.<Class<?>>iterate(
+                  type, it -> it.getClassLoader() != null, Class::getSuperclass)
+              .flatMap(it -> Stream.of(it.getDeclaredFields()))
+              .filter(field -> !Modifier.isStatic(field.getModifiers()) && !cachesHashCode(field))
+              .filter(Field::trySetAccessible)
+              .toList();
+        }
+      };
+
   private final List<Object> tokens = new ArrayList<>();
   private boolean mayChange;
 
@@ -71,17 +85,9 @@ public final class ReachableContents {
   }
 
   private void addFields(Object object, List<Object> parts) throws IllegalAccessException {
-    for (Class<?> type = object.getClass();
-        type.getClassLoader() != null;
-        type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if (!Modifier.isStatic(field.getModifiers())
-            && !cachesHashCode(field)
-            && field.trySetAccessible()) {
-          mayChange |= !Modifier.isFinal(field.getModifiers());
-          parts.add(field.get(object));
-        }
-      }
+    for (Field field : FIELDS.get(object.getClass())) {
+      mayChange |= !Modifier.isFinal(field.getModifiers());
+      parts.add(field.get(object));
     }
   }
 

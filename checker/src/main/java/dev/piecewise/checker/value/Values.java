@@ -28,6 +28,16 @@ public final class Values {
     return obstacle(value, true);
   }
 
+  /** Whether a state takes this for the same as an equal object, though {@code ==} may not. */
+  public static boolean lacksIdentity(Object object) {
+    return object != null
+        && switch (ClassLayout.of(object).kind) {
+          case RECORD, OPTIONAL, FIXED_LIST, FIXED_SET, FIXED_MAP -> true;
+          case ATOM -> !JdkTypes.isCanonical(object);
+          default -> false;
+        };
+  }
+
   /** Whether this is a value with nothing inside whose order is left open. */
   static boolean isPlain(Object value) {
     return obstacle(value, false) == null;

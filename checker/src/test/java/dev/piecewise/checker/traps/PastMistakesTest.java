@@ -25,6 +25,7 @@ import dev.piecewise.checker.Piece;
 import dev.piecewise.checker.Plan;
 import dev.piecewise.checker.Result;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
 import dev.piecewise.checker.traps.Toy.Reaction;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Crash;
@@ -112,6 +113,77 @@ class PastMistakesTest extends Trap {
             view ->
                 view.at(A.at(0), Toy.class).kept == null
                     || view.inFlight() + heard(view, B.at(1)).size() == 1),
+        INVARIANT);
+  }
+
+  /** One handler writes a row, and then sends a token to another node. */
+  private static Check sendingTokens() {
+    Reaction once =
+        (toy, context) -> {
+          toy.kept = context.disk().get(KEY) == null ? "sent" : "restarted";
+          if (toy.kept.equals("sent")) {
+            context.disk().put(KEY, "sent");
+            context.send(B.at(1), "token");
+          }
+        };
+    return check(real("a", A.at(0), Map.of(START, once)).and(real("b", B.at(1), Map.of())))
+        .faults(Faults.lossy());
+  }
+
+  private static boolean keeps(View view, String word) {
+    return word.equals(view.at(A.at(0), Toy.class).kept);
+  }
+
+  @Test
+  void aGoalThatCountsMessagesSeesThemLost() {
+    assertHolds(
+        sendingTokens()
+            .reaches(
+                "the token is lost",
+                view -> keeps(view, "sent") && view.inFlight() + heard(view, B.at(1)).size() == 0));
+  }
+
+  @Test
+  void soDoesAGuardOfDamage() {
+    assertBreaks(
+        crashingOnce(sendingTokens(), 0, Crash.EMPTY_DISK)
+            .damageOnlyWhen(
+                "the token is lost",
+                view -> keeps(view, "sent") && view.inFlight() + heard(view, B.at(1)).size() == 0)
+            .invariant("no crash", view -> view.crashes() == 0),
+        INVARIANT);
+  }
+
+  @Test
+  void aHandlerThatEndsTheSearchCanStillBeCut() {
+    assertBreaks(
+        crashingOnce(sendingTokens(), 0, Crash.INTACT_DISK)
+            .onlyWhile("nothing is sent", view -> !keeps(view, "sent"))
+            .invariant("no row survives", view -> !keeps(view, "restarted")),
+        INVARIANT);
+  }
+
+  @Test
+  void soCanOneThatEndsTheTimeForDamage() {
+    Reaction sends =
+        (toy, context) -> {
+          toy.kept = "sent";
+          context.send(B.at(1), "token");
+          context.send(B.at(1), "receipt");
+        };
+    Reaction asks = says(A.at(0), "send");
+    Check check =
+        check(
+                real("a", A.at(0), Map.of("send", sends))
+                    .and(real("b", B.at(1), Map.of(START, asks))))
+            .faults(Faults.lossy());
+
+    assertBreaks(
+        crashingOnce(check, 0, Crash.EMPTY_DISK)
+            .damageOnlyWhen("nothing is sent", view -> !keeps(view, "sent"))
+            .invariant(
+                "a knows of its token",
+                view -> heard(view, B.at(1)).isEmpty() || keeps(view, "sent")),
         INVARIANT);
   }
 

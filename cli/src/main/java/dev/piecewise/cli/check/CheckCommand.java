@@ -520,10 +520,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     Check check = entry.check();
     return new TimeSlicedRunner.Item(
         noStepRules ? check.withoutStepRules() : check,
-        options()
-            .suite(entry.suite())
-            .progress(line -> progressDisplay.update(check.name(), line)),
- true, verdicts.resolve("goals"));
+        options().suite(entry.suite()).progress(line -> progressDisplay.update(check.name(), line)),
+        true,
+        verdicts.resolve("goals"));
   }
 
   /** A find calls the other checks off even if it then does not repeat. */

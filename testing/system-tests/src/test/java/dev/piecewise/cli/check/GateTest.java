@@ -141,7 +141,8 @@ public class GateTest {
     source =
         source
             .replace("sum == 2", "sum == 3")
-            .replace("of(\"far\")", "of(\"far\").search(Search.deep(Bounds.standard(), 1L << 50, 5))");
+            .replace(
+                "of(\"far\")", "of(\"far\").search(Search.deep(Bounds.standard(), 1L << 50, 5))");
     JsonNode gate = check("12s");
     assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
     assertThat(gate.at("/checks/2/covered").asText()).contains("no longer reaches a refund");
