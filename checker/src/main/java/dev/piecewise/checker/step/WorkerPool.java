@@ -36,6 +36,7 @@ public final class WorkerPool implements AutoCloseable {
   private final Options options;
   private final ExecutorService pool;
   private volatile boolean stopped;
+  private int fullReports;
 
   public WorkerPool(Options options) {
     Agent.install();
@@ -67,7 +68,7 @@ public final class WorkerPool implements AutoCloseable {
    * @throws Counterexample if a handler hangs
    */
   public <T> T supervise(Supplier<T> task) {
-    return supervise(task, () -> {}, () -> false);
+    return watch(task, () -> {}, () -> false);
   }
 
   /**
@@ -78,6 +79,19 @@ public final class WorkerPool implements AutoCloseable {
    *     stops it at its next handler
    */
   public <T> T supervise(Supplier<T> task, Runnable report, BooleanSupplier timeUp) {
+    return watch(
+        task,
+        () -> {
+          fullReports = Heap.wasFull() ? fullReports + 1 : 0;
+          if (fullReports > MOST_REPORTS_WITH_A_FULL_HEAP) {
+            Heap.requireRoom();
+          }
+          report.run();
+        },
+        timeUp);
+  }
+
+  private <T> T watch(Supplier<T> task, Runnable report, BooleanSupplier timeUp) {
     Future<T> future =
         pool.submit(
             () -> {
@@ -89,7 +103,6 @@ public final class WorkerPool implements AutoCloseable {
             });
     var ticks = new IdentityHashMap<WatchedCall, Integer>();
     long lateTicks = 0;
-    int fullReports = 0;
     for (long waits = 1; !future.isDone(); waits++) {
       try {
         await(future);
@@ -99,10 +112,6 @@ public final class WorkerPool implements AutoCloseable {
             throw new SearchInconclusive(SearchWorker.ABANDONED);
           }
           if (waits % TICKS_FOR_EACH_REPORT == 0) {
-            fullReports = Heap.wasFull() ? fullReports + 1 : 0;
-            if (fullReports > MOST_REPORTS_WITH_A_FULL_HEAP) {
-              Heap.requireRoom();
-            }
             report.run();
           }
         }

@@ -87,6 +87,21 @@ final class Catalogue {
                     "The check %s is in a plan, but no suite lists it.", check.name()));
   }
 
+  /** A sentence for each plan that rests on more checks than these. */
+  List<String> plansBeyond(List<Entry> selected) {
+    var sentences = new ArrayList<String>();
+    for (Plan plan : plans) {
+      List<String> unrun =
+          plan.checks().stream().filter(it -> !selected.contains(entryOf(it))).map(Check::name).toList();
+      if (!unrun.isEmpty()) {
+        sentences.add(
+            "The plan %s is not verified without %s. To run that too: check %s"
+                .formatted(plan.name(), Gate.some(unrun), plan.name()));
+      }
+    }
+    return sentences;
+  }
+
   /** The plans whose checks are all among these. */
   List<Plan> plansWithin(List<Entry> selected) {
     return plans.stream()

@@ -211,6 +211,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       if (selected.isEmpty()) {
         throw new Exit(Exit.BAD_INPUT, "there is no such check to run. See check --list.");
       }
+      if (names.isEmpty() && !whole && !list && !slack) {
+        catalogue.plansBeyond(selected).forEach(this::say);
+      }
       int code =
           list
               ? list(selected)
