@@ -8,6 +8,9 @@
 
 **Fix.** A loss changes nothing but that count. So on a lossy network, invariants and goals that read it are asked about each smaller count too. A step of loss would have multiplied the runs of a search that cannot merge states.
 
-**Cost.** More calls of such predicates. `onlyWhile` still counts lost messages, and the result names it if it cut a run off.
+**Cost.** More calls of such predicates.
 
 **Test.** `DrivenRegisterTest.aLostMessageIsNotInFlight`.
+
+**The same in `onlyWhile`.** It still counted lost messages, so `inFlight() <= 1` ended a search after one run, as `exhausted`. Now the fewest messages that make it true are lost. Which they are is left open, and a message may arrive
+as long as enough others from that time have not. Merely to go on would have allowed runs that the constraint forbids. The test is `aRunGoesOnIfLossesBringItBackWithinItsConstraints`.

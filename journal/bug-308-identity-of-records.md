@@ -10,8 +10,13 @@
 
 The store's own model of a shard was refused at once, in 26 checks: `VoteCommutativity` told equal votes apart by identity. It now goes by their places in a list.
 
-**Cost.** Code that relied on such a comparison is refused. Each `==` on objects other than enums passes a hook. Strings, boxed numbers and immutable collections are not judged.
+**Cost.** Code that relied on such a comparison is refused. Each `==` on objects other than enums passes a hook.
 
 **Test.** `IdentityTest.equalRecordsMayNotBeToldApart`.
 
-**What a second independent test found (B360 and B366).** Any `equals` after `==` counted as a shortcut, which hid a bug, and one through an accessor did not. Both must now have the same operands. A harmless `if (next != current)` on equal records is still refused.
+**What a second independent test found (B360 and B366).** Any `equals` after `==` counted as a shortcut, which hid a bug, and one through an accessor did not. Both must now have the same operands.
+
+**The other values.** `==` is now also refused on equal strings, numbers, times, `Bytes` and immutable collections, but for values of which the JDK keeps one object (`norMayOtherEqualValues`). That refuses comparisons of interned strings too, since a state does not say which are.
+
+**The rest of B366.** `if (next != current) current = next;` is allowed, since either way ends in the same state (`aComparisonMaySaveAnAssignmentButNothingElse`). With anything more in its body it is still refused, even if the code is right.
+Running such a handler both ways would not help: the ways differ, and a copy cannot tell which is real.

@@ -8,8 +8,13 @@
 
 **Fix.** An exit on a watched thread throws, and is a violation. The agent tells of each static field that a search uses. A pass becomes `inconclusive` if one was written, or its contents differ at the end from when they were first read. It is no violation, since the change outlasts the run and no trace would repeat. The first version judged this before the second JVM, and so hid that JVM's better explanation of a monitor's draw.
 
-**Cost.** Lazy constants and static caches in machines are refused too. A change that comes after a field's first reads and is undone by the end of the search is missed, and so is an exit on another thread.
+**Cost.** Lazy constants and static caches in machines are refused too.
 
 **Test.** `BeyondTheMachineTest`.
 
 **What a second independent test found (B357 to B359, and B363 to B365).** The first fix compared snapshots, and skipped enums. It missed a table in an enum, one beside a lock, and one that was cleared again. It overflowed the stack on a deep constant, ran a record's constructor inside a handler, and refused a cached hash code. `ReachableContents` replaces the snapshots, and the first reads compare too.
+
+**Two holes that were left.** A table that was filled and cleared after its first 200 reads passed. A field that can change, and began with at most 256 parts, is now compared at every read. The store has two.
+A larger one is compared as seldom as it is large, so a change to it that is soon undone can still be missed: to compare a ring of 4,096 tokens at each read would stop a search.
+And an exit on another thread ended `check` with its code. `ExitGuard` stops it on the threads that checked code has made, and on those of fork-join pools. To stop it on all threads would keep a test runner from ending its own JVM.
+The tests are `howeverLateThatHappens` and `anExitOnAnotherThreadIsStoppedAndIsNoPass`.

@@ -1,18 +1,37 @@
 # B314: The gate passes though checks missed their goals
 
-**Open.** An independent review found it.
+**Found by** an independent review. **Fixed in part.**
 
-**How it shows.** An edit that makes a goal unreachable leaves a partial sample, and the gate exits with 0.
-`testing/known-issues/scripts/checker/gate-passes-an-unreachable-goal.py` shows it. Under `--time`, the second JVM also replays a hang or a lack of progress only up to the state that shows it.
+**How it showed.** An edit that made a goal unreachable left a partial sample, and the gate exited with 0. Under `--time`, the second JVM also replayed a hang or a lack of progress only up to the state that shows it, so one that happened only in the first JVM was reported.
 
-**Cause.** Within its time the gate cannot tell an unreachable goal from a rare one. Clean code left 39 of 279 checks partial in 170 s on four busy cores.
+**Cause.** Within its time the gate cannot tell an unreachable goal from a rare one. Clean code leaves about 27 of 279 checks partial.
 
-**Options.** None was built.
+**Options.**
 
-| Option | Why not yet |
+| Option | Why, or why not |
 |---|---|
 | A partial check that reached the edit makes the gate `inconclusive` | Harmless edits would get that too: one left 47 checks partial ([aiming.md](aiming.md)) |
-| Such checks go on until they reach their goals | Right on both counts, but the gate would outlast its `--time` |
-| Compare with the runs that each goal took before the edit | It says nothing of goals that earlier gates missed too, and one lucky run would cause later alarms |
+| Such checks go on until they reach their goals | The gate would outlast its `--time` by many minutes |
+| Compare with the number of runs that each goal took before the edit | One lucky run would cause later alarms |
+| **Keep a run to each goal, and follow it on the edited code** | Chosen. Luck then helps, and a rare goal costs one run |
 
-`check` without `--time` still shows that every goal is reached.
+**Fix.** `GoalTraces` keeps those runs. At half time the gate follows the runs of the goals that it still misses, as loosely as `replay --update` does, and within today's budgets of faults, steps and constraints.
+If one fails, its check gets up to twelve even shares of the time, and is `inconclusive` unless it finds another. The runs that a seed draws are unchanged. Every violation is now replayed whole.
+
+**A failed attempt.** Each stage of a staged search was first held to its own budget. Then 36 of 719 runs failed on the very code that had made them, probably because a later stage copies a message of an earlier one in hindsight. With pooled budgets 2 of 715 do. Such a run is not kept.
+
+**Results,** on three cores with `--all --time 160s`:
+
+| Code | Kept runs that were needed, and held | Verdict |
+|---|---|---|
+| Clean, from nothing | | pass |
+| Clean, another seed | 51 of 51 | pass |
+| `decision-goes-out-backwards` and `every-append-is-answered-at-once`, which are harmless | 211 of 213; the other two goals were found again | pass |
+
+**Cost.** Writing and following the runs takes 15 to 24 s of the gate's 430 s of CPU, and they take 43 MB. An edit that breaks the runs of many rare goals is `inconclusive` until a longer check has found new ones.
+A hang that begins in the last 10 s or so is `inconclusive`, since its replay cannot end in time.
+
+**Still open.** A goal that no `check` in the folder has reached has no run, so a gate in a fresh checkout can still pass such an edit. To refuse that would refuse clean code too, and runs that were committed would go stale with each edit.
+`testing/known-issues/scripts/checker/fresh-gate-passes-an-unreachable-goal.py` shows it.
+
+**Test.** `GoalTracesTest`, `GateTest.anEditThatPutsAGoalOutOfReachHasNotPassed`, and in `SecondJvmTest`, `norIsAHangAgainstTheClock` and `norALackOfProgressAgainstTheClock`.

@@ -44,6 +44,6 @@ public interface View {
   /** How many messages are in flight, local and remote. */
   int inFlight();
 
-  /** How many crashes there have been. */
+  /** How many crashes there have been. Each stage of a staged search counts from 0. */
   int crashes();
 }

@@ -33,7 +33,7 @@ class GoalTracesTest {
 
     @Override
     public void receive(Object message, Context context) {
-      if (context.choose(ways) == 2 && context.choose(ways) == 2) {
+      if (List.of(context.choose(ways), context.choose(ways)).equals(List.of(2, 2))) {
         refunded = true;
         context.mark("a refund");
       }

@@ -74,7 +74,7 @@ public final class Coverage {
   }
 
   public void noteRun(List<Step> steps) {
-    for (String goal : finders.keySet()) {
+    for (String goal : List.copyOf(finders.keySet())) {
       if (finders.remove(goal, Thread.currentThread())) {
         runsToGoals.put(goal, steps);
       }

@@ -13,10 +13,10 @@ import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
-import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 public class FullHeapTest {
   private static final Interface<Object> FACE = Interface.of("counter", Object.class);
   private static final int ARRAY_BYTES = 60 << 20;
+  private static final List<byte[]> HELD = new ArrayList<>();
 
   static final class Counter implements Machine<Object> {
     long count;
@@ -50,7 +51,7 @@ public class FullHeapTest {
   public static void main(String[] work) {
     Options options = Options.standard().threads(2).memoryBytes(Long.MAX_VALUE / 2);
     try (var workerPool = new WorkerPool(options)) {
-      var old = new byte[40 << 20];
+      HELD.add(new byte[40 << 20]);
       System.gc();
       if (work[0].equals("a table that grows")) {
         var stateSet = new StateSet(workerPool, options);
@@ -58,15 +59,13 @@ public class FullHeapTest {
         stateSet.size.set(stateSet.table.length);
         stateSet.grow();
       } else {
-        var young = new byte[ARRAY_BYTES];
+        HELD.add(new byte[ARRAY_BYTES]);
         Check endless =
             Check.named("endless")
                 .of(Piece.real("counter").bind(_ -> new Counter(), FACE).start(FACE.at(0)))
                 .search(Search.deep(Bounds.standard(), 1L << 50, 5));
         System.out.println(new Checker(endless, options).runUnconfirmed().report());
-        Reference.reachabilityFence(young);
       }
-      Reference.reachabilityFence(old);
     }
   }
 

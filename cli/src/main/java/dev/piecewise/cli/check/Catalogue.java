@@ -92,7 +92,10 @@ final class Catalogue {
     var sentences = new ArrayList<String>();
     for (Plan plan : plans) {
       List<String> unrun =
-          plan.checks().stream().filter(it -> !selected.contains(entryOf(it))).map(Check::name).toList();
+          plan.checks().stream()
+              .filter(it -> !selected.contains(entryOf(it)))
+              .map(Check::name)
+              .toList();
       if (!unrun.isEmpty()) {
         sentences.add(
             "The plan %s is not verified without %s. To run that too: check %s"

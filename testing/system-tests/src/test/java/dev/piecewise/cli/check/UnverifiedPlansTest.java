@@ -18,10 +18,13 @@ class UnverifiedPlansTest {
 
   @Test
   void aPlanIsNamedWithTheCheckThatDoesNotRunByDefault() {
-    var catalogue = new Catalogue(List.of(new Team(List.of(Check.named("till"), Check.named("safe").onRequest()))));
+    var catalogue =
+        new Catalogue(
+            List.of(new Team(List.of(Check.named("till"), Check.named("safe").onRequest()))));
 
     assertThat(catalogue.plansBeyond(catalogue.select(List.of(), Check.Occasion.ALWAYS)))
         .containsExactly("The plan shop is not verified without safe. To run that too: check shop");
-    assertThat(catalogue.plansBeyond(catalogue.select(List.of("shop"), Check.Occasion.ALWAYS))).isEmpty();
+    assertThat(catalogue.plansBeyond(catalogue.select(List.of("shop"), Check.Occasion.ALWAYS)))
+        .isEmpty();
   }
 }
