@@ -11,3 +11,6 @@
 **Cost.** While a crash is possible, assumptions are also asked after each handler that sends. The store's twelve such checks still pass, in 473 s of CPU where the table of times has 515.
 
 **Test.** `PastMistakesTest`: `aGoalThatCountsMessagesSeesThemLost`, `soDoesAGuardOfDamage`, `aHandlerThatEndsTheSearchCanStillBeCut` and `soCanOneThatEndsTheTimeForDamage`.
+
+**The same in deep search.** It decides in hindsight that a delivery left a copy in flight. After a damage that a guard had allowed by counting messages, that made a run which the guard forbids, and correct code was `inconclusive`.
+Such a run now makes no more copies in hindsight (`noCopyIsMadeInHindsightBehindAGuardThatCountedMessages`). No guard of the store counts messages, so its seeds draw the same runs.

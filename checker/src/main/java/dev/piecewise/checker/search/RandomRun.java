@@ -220,7 +220,9 @@ final class RandomRun implements ReadyListener {
   }
 
   private boolean mayEcho() {
-    return affords(Limit.DUPLICATES) && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT);
+    return affords(Limit.DUPLICATES)
+        && world.allowsEchoes()
+        && world.mostInFlight() < bounds.most(Limit.IN_FLIGHT);
   }
 
   private void crash(StepInput.CrashNode crash) {

@@ -84,6 +84,13 @@ public final class World extends StateView {
   /** Whether a disk could be damaged just before the handler that was last cut. */
   private boolean cutMayDamage;
 
+  private boolean inFlightWasRead;
+
+  /** Whether the guards of damage counted messages when they were last asked. */
+  private boolean guardsCounted;
+
+  private boolean damageRestsOnACount;
+
   /**
    * The state before the first step.
    *
@@ -119,6 +126,7 @@ public final class World extends StateView {
     monitors = (Monitors) frozenMonitors.thaw();
     refinementState = original.refinementState;
     draw = original.draw;
+    damageRestsOnACount = original.damageRestsOnACount;
     @SuppressWarnings("unchecked") // As copies() froze it.
     var rules = (List<List<StepRules>>) frozenRules.thaw();
     stepHistory = original.stepHistory;
@@ -176,6 +184,11 @@ public final class World extends StateView {
     stepHistory = stepHistory.duplicating(old.step());
     spent[Limit.DUPLICATES.ordinal()]++;
     return inFlight.revive(old);
+  }
+
+  /** One more message in flight in the past might have forbidden a damage that has happened. */
+  public boolean allowsEchoes() {
+    return !damageRestsOnACount;
   }
 
   /** At least as many remote messages as were ever in flight at once. */
@@ -351,7 +364,10 @@ public final class World extends StateView {
 
   /** A guard is an assumption and no mere bound, so shortened and replayed runs keep it too. */
   private boolean mayDamage() {
-    return allHold(closedSystem.check.damageGuards());
+    inFlightWasRead = false;
+    boolean allowed = allHold(closedSystem.check.damageGuards());
+    guardsCounted = inFlightWasRead;
+    return allowed;
   }
 
   private boolean allHold(List<Condition> guards) {
@@ -532,6 +548,9 @@ public final class World extends StateView {
   }
 
   private void crash(StepInput.CrashNode crash, Choices choices) {
+    if (crash.crash().damagesDisk() && (dyingNode == NO_NODE ? mayDamage() : cutMayDamage)) {
+      damageRestsOnACount |= guardsCounted;
+    }
     dyingNode = NO_NODE;
     spent[Limit.DAMAGED_DISKS.ordinal()] += crash.crash().damagesDisk() ? 1 : 0;
     if (crash.crash() == Crash.FOR_GOOD) {
@@ -644,6 +663,7 @@ public final class World extends StateView {
 
   @Override
   public int inFlight() {
+    inFlightWasRead = true;
     return inFlight.count();
   }
 

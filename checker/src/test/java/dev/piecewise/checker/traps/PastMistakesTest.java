@@ -155,6 +155,27 @@ class PastMistakesTest extends Trap {
   }
 
   @Test
+  void noCopyIsMadeInHindsightBehindAGuardThatCountedMessages() {
+    Reaction sends =
+        (toy, context) -> {
+          toy.kept = "sent";
+          context.send(B.at(1), "token");
+        };
+    Bounds bounds = Bounds.standard().crashes(1).damagedDisks(1).duplicates(3);
+    Check check =
+        check(real("a", A.at(0), Map.of(START, sends)).and(real("b", B.at(1), Map.of())))
+            .faults(Faults.lossy().crashing(Crash.EMPTY_DISK).onNodes(1))
+            .damageOnlyWhen("all is over", view -> keeps(view, "sent") && view.inFlight() == 0)
+            .invariant(
+                "nothing comes later",
+                view -> view.crashes() == 0 || heard(view, B.at(1)).isEmpty());
+
+    assertHolds(check.search(Search.exhaustive(bounds)));
+    Result deep = check.search(Search.deep(bounds, 5_000, 20)).run(options());
+    assertThat(deep.verdict().passed()).as(deep.report()).isTrue();
+  }
+
+  @Test
   void aHandlerThatEndsTheSearchCanStillBeCut() {
     assertBreaks(
         crashingOnce(sendingTokens(), 0, Crash.INTACT_DISK)
