@@ -32,7 +32,7 @@ the node's own. Two unrelated generations without a witness refuse each other, a
 | **A list, and the second run says what it saw in the witness** | Holds in all 146,901 states with a witness, and all 53,087 without |
 
 The checks have three nodes, two recoveries that may overlap, and one folder that is erased or restored. They run the real `GenerationState`, but model the order of `recover`'s steps, and take its
-look at the witness and its write there for one step. Two recoveries on different first survivors can pass each other in those milliseconds. The later name then wins, and the other's survivors stop and set their stores aside.
+look at the witness and its write there for one step. Two recoveries on different first survivors could pass each other in those milliseconds, until [the two became one step](two-recoveries-at-once.md).
 
 One finding of the check was wrong. An empty node that a recovery had counted on copied a third generation, and was emptied again. It held nothing that the recovery had chosen, so the promise now says so.
 One planted bug was not found, and is a unit test instead: a node that overlooks a rival with its own count. That needs a witness which goes back, and the model has none.

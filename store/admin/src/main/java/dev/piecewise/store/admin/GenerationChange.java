@@ -1,12 +1,14 @@
 package dev.piecewise.store.admin;
 
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.generation.Generation;
 import dev.piecewise.store.server.generation.GenerationReport;
 import dev.piecewise.store.server.generation.GenerationReport.WitnessPosition;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.NodeLease;
+import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.witness.WitnessForwarding;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -126,6 +128,9 @@ final class GenerationChange {
     long parent = reports.get(first).state().current().id();
     Sighting seen = sight();
     requireNoCopy();
+    if (!directoryLeads) {
+      requireNoStoppedOriginal(reports.get(first).witness());
+    }
     // A directory writes only to a witness of its own generation.
     if (!seen.position().equals(WitnessPosition.UNCLAIMED)
         && !(directoryLeads && seen.position().generation() == parent)) {
@@ -145,6 +150,12 @@ final class GenerationChange {
           node);
     }
     boolean witnessed = !seen.witness().equals(Witness.NONE);
+    if (witnessed && (newWitness.isPresent() || successor.isPresent())) {
+      // A survivor that refuses, as one of release 0.1.0 does, counts as old if it now restarts.
+      List<?> step =
+          List.of("GENERATION", "REDIRECT", seen.witness(), seen.position().generation(), id);
+      survivors.ids().forEach(node -> survivors.send(node, step));
+    }
     if (witnessed) {
       GenerationReport recorded =
           ask(first, "RECORD", seen.witness(), seen.position().generation(), id);
@@ -205,6 +216,46 @@ final class GenerationChange {
                   + " original is gone for good, that may be the same folder")
               .formatted(witness()));
     }
+  }
+
+  /**
+   * A restore must leave word in its former witness, for the nodes that it gives up. A trial must
+   * not. At the same addresses, and while nobody writes there, nothing tells the two apart.
+   */
+  private void requireNoStoppedOriginal(String known) throws InterruptedException {
+    if (newWitness.orElse(known).equals(known)
+        || !Path.of(known).isAbsolute()
+        || haveMostMovedFrom(known)
+        || !areMostFoldersCopies()) {
+      return;
+    }
+    Optional<WitnessPosition> before = positionOf(known);
+    if (before.isEmpty()) {
+      return;
+    }
+    Thread.sleep(WATCH);
+    if (positionOf(known).equals(before)) {
+      throw refusal(
+          ("these folders are copies that reach their original's witness %s, so a recovery would"
+                  + " stop the original for good. To replace it, leave --witness out, and name"
+                  + " another witness afterwards. For a trial, give the copy new addresses")
+              .formatted(known));
+    }
+  }
+
+  private boolean areMostFoldersCopies() {
+    List<NodeReport> nodes =
+        ClusterSnapshot.of(survivors.cluster().config()).reports().values().stream()
+            .filter(node -> node.directory() != null)
+            .toList();
+    long copies =
+        nodes.stream()
+            .filter(
+                node ->
+                    node.disk().verdict() == DiskVerdict.OLD
+                        || node.directory().state() == NodeReport.Replica.State.COPIED_LOG)
+            .count();
+    return 2 * copies > nodes.size();
   }
 
   private Sighting awaitStillness() throws InterruptedException {

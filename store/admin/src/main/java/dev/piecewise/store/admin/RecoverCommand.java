@@ -5,6 +5,7 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.ClusterConfig;
 import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.NodeReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -32,6 +33,8 @@ import picocli.CommandLine.Spec;
           + " surviving replica, and lists what it gives up, or says that it cannot know."
     })
 public final class RecoverCommand implements Callable<Integer> {
+  private static final Duration TIME_TO_READ_THE_WITNESS = Duration.ofSeconds(5);
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -88,6 +91,7 @@ public final class RecoverCommand implements Callable<Integer> {
           "recover may lose confirmed writes, and removes the lost nodes for good. Nothing has"
               + " changed: read status, and then add --accept-data-loss.");
     }
+    requireNoDoubt(cluster);
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter progress = json ? spec.commandLine().getErr() : out;
     ClusterSecret clusterSecret = target.secret();
@@ -205,6 +209,28 @@ public final class RecoverCommand implements Callable<Integer> {
             Exit.INCONCLUSIVE,
             "the time ran out while the shards were dropping their removed members. Run recover"
                 + " again.");
+      }
+      Thread.sleep(ForcedRecovery.PAUSE);
+    }
+  }
+
+  /** Such a node takes part in no election, so a recovery would only wait for it. */
+  private static void requireNoDoubt(ClusterSnapshot cluster) throws InterruptedException {
+    Instant end = Instant.now().plus(TIME_TO_READ_THE_WITNESS);
+    for (ClusterSnapshot now = cluster; ; now = ClusterSnapshot.of(cluster.config())) {
+      List<Integer> nodes =
+          now.reports().values().stream()
+              .filter(it -> it.disk().lease().inDoubt())
+              .map(NodeReport::id)
+              .toList();
+      if (nodes.isEmpty()) {
+        return;
+      } else if (Instant.now().isAfter(end)) {
+        throw new Exit(
+            Exit.BAD_INPUT,
+            ("nodes %s were paused, and reach no witness that could show that they have not been"
+                    + " replaced: run resume, or restart them. Nothing has changed.")
+                .formatted(nodes));
       }
       Thread.sleep(ForcedRecovery.PAUSE);
     }

@@ -221,7 +221,7 @@ class GenerationTest {
       cluster.kill(2);
 
       // The node that has written this has died before it could tell anyone.
-      assertThat(witnessIn(dir.resolve("witness")).begin(recorded)).isTrue();
+      assertThat(witnessIn(dir.resolve("witness")).beginAfter(0, recorded)).isTrue();
 
       cluster.start(2);
       cluster.await("all have entered it", _ -> generations().equals(List.of(recorded)));
@@ -245,7 +245,7 @@ class GenerationTest {
       long id = Generation.idAfter(0, 1);
       prepare(cluster, id, survivors);
       cluster.killAll();
-      assertThat(witnessIn(dir.resolve("witness")).begin(id)).isTrue();
+      assertThat(witnessIn(dir.resolve("witness")).beginAfter(0, id)).isTrue();
       survivors.forEach(cluster::start);
       cluster.await("both are current again", _ -> areCurrent(survivors));
 

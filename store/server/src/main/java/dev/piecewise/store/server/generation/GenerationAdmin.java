@@ -6,7 +6,9 @@ import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFile;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.witness.WitnessForwarding;
+import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  * PIECEWISE GENERATION STATE
  * PIECEWISE GENERATION WITNESS location
  * PIECEWISE GENERATION PREPARE parent seen id
+ * PIECEWISE GENERATION REDIRECT location seen id  if that is not the witness that the node uses
  * PIECEWISE GENERATION RECORD location seen id    if the witness is still of generation seen
  * PIECEWISE GENERATION ENTER id
  * </pre>
@@ -31,7 +34,8 @@ public record GenerationAdmin(
     NodeLease lease,
     WitnessPoller poller,
     WitnessAccess access,
-    WitnessForwarding forwarding) {
+    WitnessForwarding forwarding,
+    WitnessRedirect redirect) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -46,6 +50,8 @@ public record GenerationAdmin(
     } else if (step.equals("PREPARE") && words.size() == 4) {
       generation.prepare(idIn(words.get(1)), Long.parseLong(words.get(2)), idIn(words.get(3)));
       carryMarkInto(idIn(words.get(3)));
+    } else if (step.equals("REDIRECT") && words.size() == 4) {
+      redirectTo(words.get(1), idIn(words.get(3)));
     } else if (step.equals("RECORD") && words.size() == 4) {
       long seen = Long.parseLong(words.get(2));
       long id = idIn(words.get(3));
@@ -62,7 +68,7 @@ public record GenerationAdmin(
       }
     } else if (!step.equals("STATE")) {
       throw new IllegalArgumentException(
-          "GENERATION takes STATE, WITNESS, PREPARE, RECORD or ENTER");
+          "GENERATION takes STATE, WITNESS, PREPARE, REDIRECT, RECORD or ENTER");
     }
     return new GenerationReport(generation.state(), poller.location(), generation.hasMoved());
   }
@@ -83,6 +89,29 @@ public record GenerationAdmin(
     } catch (IllegalArgumentException _) {
       // The witness may be what is lost. After a restart, this disk is then taken for an old one.
     }
+  }
+
+  private void redirectTo(String location, long id) {
+    if (!isPending(id) || lease.fence().isReplaced() || generation.state().isSuperseded()) {
+      return;
+    }
+    try {
+      redirect.prepare(id, location);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    var _ =
+        lease
+            .fence()
+            .ownMark()
+            .map(
+                mark ->
+                    on(
+                        location,
+                        folder -> {
+                          folder.carryFromElsewhere(mark, id);
+                          return mark;
+                        }));
   }
 
   private boolean isPending(long id) {
@@ -111,11 +140,9 @@ public record GenerationAdmin(
   }
 
   private static boolean record(WitnessFolder folder, long seen, long id) throws IOException {
-    long present =
-        folder.isClaimed()
-            ? folder.latestName().generation()
-            : WitnessPosition.UNCLAIMED.generation();
-    return present == seen && folder.begin(id);
+    return seen == WitnessPosition.UNCLAIMED.generation()
+        ? folder.claimForRecovery(id)
+        : folder.isClaimed() && folder.beginAfter(seen, id);
   }
 
   private <T> T on(String location, WitnessAccess.Operation<T> operation) {

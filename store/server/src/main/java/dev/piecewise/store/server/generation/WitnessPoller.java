@@ -8,6 +8,7 @@ import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFile;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.witness.WitnessForwarding;
+import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class WitnessPoller {
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
 
   private volatile String location;
+  private final WitnessRedirect redirect;
 
   /**
    * Makes a poller.
@@ -42,11 +44,13 @@ public final class WitnessPoller {
       WitnessAccess access,
       WitnessForwarding forwarding,
       String location,
+      WitnessRedirect redirect,
       LongConsumer onGeneration,
       ObjLongConsumer<DiskMark> onMark) {
     this.access = access;
     this.forwarding = forwarding;
     this.location = location;
+    this.redirect = redirect;
     this.onGeneration = onGeneration;
     this.onMark = onMark;
   }
@@ -65,7 +69,7 @@ public final class WitnessPoller {
    * @param wasAway whether the node may have missed something, so that a listing is not enough
    */
   CompletableFuture<Void> read(boolean wasAway) {
-    return read(location, wasAway, WitnessForwarding.MOST_HOPS);
+    return read(redirect.target().orElse(location), wasAway, WitnessForwarding.MOST_HOPS);
   }
 
   /** A node that has been away may know only a former witness. */

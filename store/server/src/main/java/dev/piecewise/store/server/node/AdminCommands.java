@@ -165,7 +165,7 @@ final class AdminCommands implements AutoCloseable {
         users.join().ifPresent(access::take);
       }
       return answer;
-    } else if (step.equals("RECORD") && isPending(words.getLast())) {
+    } else if ((step.equals("REDIRECT") || step.equals("RECORD")) && isPending(words.getLast())) {
       GenerationState own = generations.generation().state();
       AccessWiring.usersAt(
               generations.access(),

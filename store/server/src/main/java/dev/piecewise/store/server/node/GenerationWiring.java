@@ -22,6 +22,7 @@ import dev.piecewise.store.server.version.VersionAdmission;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessForwarding;
 import dev.piecewise.store.server.witness.WitnessLocation;
+import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import java.util.function.Consumer;
 final class GenerationWiring implements AutoCloseable {
   private final Path folder;
   private final NodeGeneration generation;
+  private final WitnessRedirect redirect;
   private final NodeLease lease = new NodeLease(Uptime.SYSTEM);
   private final ProcessFence fence = lease.fence();
   private final PeerStarts peerStarts;
@@ -53,6 +55,11 @@ final class GenerationWiring implements AutoCloseable {
     peerStarts = new PeerStarts(folder);
     isEmpty = !WitnessLocation.isStoredIn(folder);
     generation = new NodeGeneration(folder, Node.hasStores(folder), id, config.peerAddresses());
+    redirect = new WitnessRedirect(folder);
+  }
+
+  WitnessRedirect redirect() {
+    return redirect;
   }
 
   NodeGeneration generation() {
@@ -73,6 +80,7 @@ final class GenerationWiring implements AutoCloseable {
             new WitnessAccess(folder, founding),
             forwarding,
             WitnessLocation.storedIn(folder),
+            redirect,
             generation::learn,
             (mark, itsGeneration) -> {
               if (mark.node() == node.id()) {
@@ -91,6 +99,7 @@ final class GenerationWiring implements AutoCloseable {
         new NodeGeneration.Listener() {
           @Override
           public void changed() {
+            redirect.noteGeneration(generation.state().current().id());
             var _ = node.reviewPeers();
           }
 
@@ -126,6 +135,7 @@ final class GenerationWiring implements AutoCloseable {
             fence.onStartReported(serial);
           }
         });
+    redirect.noteGeneration(generation.state().current().id());
   }
 
   /** The node's network has been started. */
@@ -139,6 +149,7 @@ final class GenerationWiring implements AutoCloseable {
 
   void noteTopology(Topology topology) {
     generation.noteTopology(topology);
+    redirect.noteTopology(topology);
     topology.settings().ifPresent(settings -> poller.moveTo(settings.witness()));
     isEmpty = false;
   }
@@ -170,7 +181,7 @@ final class GenerationWiring implements AutoCloseable {
   }
 
   GenerationAdmin admin(WitnessAccess access) {
-    return new GenerationAdmin(generation, lease, poller, access, forwarding);
+    return new GenerationAdmin(generation, lease, poller, access, forwarding, redirect);
   }
 
   @Override

@@ -138,6 +138,7 @@ public final class StoreNode implements AutoCloseable {
   private WitnessStore witnessStore() {
     return new WitnessStore(
         witnessAccess,
+        generations.redirect(),
         codec,
         generations.generation()::ofWitness,
         generations.lease().fence()::onOwnMark,

@@ -37,6 +37,7 @@ public record WitnessFolder(Path path, String founding) {
   static final Bytes BY_A_RECOVERY = Bytes.of("recovery");
 
   private static final String DRAFT = ".draft";
+  private static final String GENERATION_DRAFT = ".generation" + DRAFT;
   private static final int MOST_LISTINGS = 8;
   private static final long MOST_BYTES = 256 << 20;
 
@@ -81,22 +82,61 @@ public record WitnessFolder(Path path, String founding) {
     }
   }
 
+  /** Makes a generation take effect in a folder that is nobody's. False if it is this cluster's. */
+  public boolean claimForRecovery(long generation) throws IOException {
+    if (isClaimed()) {
+      return false;
+    }
+    DurableFiles.occupy(path);
+    claim(reservationByARecovery(generation));
+    return hasTakenEffect(generation);
+  }
+
   /**
-   * Makes a generation take effect, in a folder that is this cluster's or nobody's. All that
+   * Makes a generation take effect, if the witness is still of the one that was seen. All that
    * earlier ones have recorded is void from then on.
    *
-   * @return false if a later generation has come first
+   * <p>Of two such calls at once, at most one renames its draft. The one whose draft came later
+   * either deletes the other's, or sees that it has been renamed.
    */
-  public boolean begin(long generation) throws IOException {
-    if (!isClaimed()) {
-      reserve(generation);
-    } else if (latestName().generation() < generation) {
-      put(new WitnessFile(firstOf(generation), Kind.RESERVED, BY_A_RECOVERY));
+  public boolean beginAfter(long seen, long generation) throws IOException {
+    WitnessFile file = reservationByARecovery(generation);
+    Path draft = path.resolve(UUID.randomUUID() + GENERATION_DRAFT);
+    try {
+      writeDraft(draft, file);
+      for (String other : filesIn(path)) {
+        if (other.endsWith(GENERATION_DRAFT) && !draft.endsWith(other)) {
+          Files.deleteIfExists(path.resolve(other));
+        }
+      }
+      if (latestName().generation() != seen || generation <= seen) {
+        return false;
+      }
+      Files.move(draft, fileOf(file.name()), ATOMIC_MOVE);
+    } catch (NoSuchFileException _) {
+      return false;
+    } finally {
+      Files.deleteIfExists(draft);
     }
+    return hasTakenEffect(generation);
+  }
+
+  private WitnessFile reservationByARecovery(long generation) {
+    return new WitnessFile(firstOf(generation), Kind.RESERVED, BY_A_RECOVERY);
+  }
+
+  /** Syncs the latest generation's file, and deletes all that it voids. */
+  private boolean hasTakenEffect(long generation) throws IOException {
     Name latest = latestName();
     prune(latest);
     new WitnessStarts(this, latest.generation()).deleteEarlier();
     return latest.generation() == generation;
+  }
+
+  /** Records a survivor's mark for a generation that is about to move to this folder. */
+  public void carryFromElsewhere(DiskMark mark, long next) throws IOException {
+    DurableFiles.occupy(path);
+    new WitnessStarts(this, next).add(mark);
   }
 
   /** Records a survivor's mark for the next generation. False if this is not the present one's. */
@@ -173,10 +213,14 @@ public record WitnessFolder(Path path, String founding) {
     return names.getLast().equals(name) ? Optional.empty() : Optional.of(latest());
   }
 
+  private static void writeDraft(Path draft, WitnessFile file) throws IOException {
+    Files.write(Files.createFile(draft, OWNER_ONLY), file.encode(), WRITE, SYNC);
+  }
+
   private void put(WitnessFile file) throws IOException {
     Path draft = path.resolve(file.name() + "." + UUID.randomUUID() + DRAFT);
     try {
-      Files.write(Files.createFile(draft, OWNER_ONLY), file.encode(), WRITE, SYNC);
+      writeDraft(draft, file);
       Files.move(draft, fileOf(file.name()), ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);

@@ -25,6 +25,7 @@ public final class WitnessStore implements Machine<Witness.Request> {
   private static final int MARKS_TO_FORGET = 60;
 
   private final WitnessAccess access;
+  private final WitnessRedirect redirect;
   private final Codec codec;
   private final LongSupplier nodeGeneration;
   private final Consumer<DiskMark> onOwnMark;
@@ -39,11 +40,13 @@ public final class WitnessStore implements Machine<Witness.Request> {
    */
   public WitnessStore(
       WitnessAccess access,
+      WitnessRedirect redirect,
       Codec codec,
       LongSupplier nodeGeneration,
       Consumer<DiskMark> onOwnMark,
       BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender) {
     this.access = access;
+    this.redirect = redirect;
     this.codec = codec;
     this.nodeGeneration = nodeGeneration;
     this.onOwnMark = onOwnMark;
@@ -59,8 +62,12 @@ public final class WitnessStore implements Machine<Witness.Request> {
   }
 
   CompletableFuture<Witness.Reply> answer(Witness.Request request) {
-    return access
-        .submit(request.location(), folder -> answer(request, folder))
+    WitnessAccess.Operation<Witness.Reply> operation = folder -> answer(request, folder);
+    boolean isOfOwnMarks =
+        request instanceof Witness.Read || request instanceof Witness.RecordStart;
+    return (isOfOwnMarks
+            ? redirect.submit(access, request.location(), operation)
+            : access.submit(request.location(), operation))
         .exceptionally(
             failure -> new Witness.Failed(request.location(), WitnessAccess.explain(failure)));
   }

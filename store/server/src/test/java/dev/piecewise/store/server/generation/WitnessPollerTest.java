@@ -14,6 +14,7 @@ import dev.piecewise.store.server.node.RecordingPlan;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.witness.WitnessForwarding;
+import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,6 +62,7 @@ class WitnessPollerTest {
             access,
             FORWARDING,
             "witness",
+            new WitnessRedirect(data),
             read::set,
             (mark, generation) -> lease.fence().onStartOnRecord(generation, mark.serial()));
     var peers =
@@ -81,7 +83,7 @@ class WitnessPollerTest {
     silent.add(1);
     try (var renewer = renewer(uptime::get)) {
       await(lease::isHeld);
-      witness.begin(GENERATION);
+      witness.beginAfter(0, GENERATION);
       pause();
       assertThat(renewer.hasTriedLately()).isFalse();
       assertThat(lease.isHeld()).isFalse();
@@ -96,7 +98,7 @@ class WitnessPollerTest {
   void aNodeThatKnowsOnlyAFormerWitnessReadsItsSuccessor() throws Exception {
     try (var renewer = renewer(uptime::get)) {
       nameASuccessor();
-      new WitnessFolder(data.resolve("next"), FOUNDING).begin(GENERATION);
+      new WitnessFolder(data.resolve("next"), FOUNDING).claimForRecovery(GENERATION);
       pause();
 
       renewer.start();

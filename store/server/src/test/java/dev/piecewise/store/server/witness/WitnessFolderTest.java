@@ -52,6 +52,24 @@ class WitnessFolderTest {
   }
 
   @Test
+  void ofTwoRecoveriesThatSawOneGenerationAtMostOneTakesEffect() throws Exception {
+    WitnessFolder witness = claimed();
+    try (var threads = Executors.newFixedThreadPool(2)) {
+      for (int round = 0; round < 100; round++) {
+        long seen = witness.latestName().generation();
+        var lower = threads.submit(() -> witness.beginAfter(seen, seen + 1));
+        var higher = threads.submit(() -> witness.beginAfter(seen, seen + 2));
+
+        assertThat(lower.get() && higher.get()).isFalse();
+        long effective = seen + (lower.get() ? 1 : 0) + (higher.get() ? 2 : 0);
+        assertThat(witness.latestName().generation()).isEqualTo(effective);
+      }
+    }
+    assertThat(witness.beginAfter(witness.latestName().generation(), 1000)).isTrue();
+    assertThat(files()).hasSize(1);
+  }
+
+  @Test
   void aDeposedWriterChangesNothingAndIsShownTheLaterRecord() throws IOException {
     WitnessFolder witness = claimed();
     witness.write(1, 5, Bytes.of("new"));

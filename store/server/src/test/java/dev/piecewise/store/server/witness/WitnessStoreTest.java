@@ -38,7 +38,9 @@ class WitnessStoreTest {
     new WitnessFolder(dir.resolve("witness"), FOUNDING).claimForFounding("founder");
     access = new WitnessAccess(dir.resolve("node"), FOUNDING);
     var codec = Codec.of(List.of(), List.of(WitnessRecord.class));
-    store = new WitnessStore(access, codec, generation::get, _ -> {}, (_, _) -> {});
+    store =
+        new WitnessStore(
+            access, new WitnessRedirect(dir), codec, generation::get, _ -> {}, (_, _) -> {});
   }
 
   private Witness.Reply read(String location) {
