@@ -62,6 +62,7 @@ public final class ClientAccess {
   private boolean unrestricted;
 
   private final RightsInUse rightsInUse;
+  private final LoginRenewal renewal = new LoginRenewal();
 
   /** The one whose rights are the {@link #rightsInUse}, or null. */
   private Account inUse;
@@ -96,7 +97,8 @@ public final class ClientAccess {
   public ScreenedRequest screen(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
     revocationsAtScreening = revocations();
     if (table != control.table()) {
-      become(loggedIn);
+      UserTable latest = control.table();
+      become(renewal.renewed(loggedIn, latest), latest);
     }
     if (!insideMulti) {
       revocationsAtMulti = revocationsAtScreening;
@@ -108,6 +110,10 @@ public final class ClientAccess {
     }
     if (unrestricted && (request instanceof Call.Concurrent || request instanceof Call.Data)) {
       return unedited(request);
+    }
+    if (request instanceof Call.Local(SessionRequest.Set(var label, String library))
+        && label == SessionRequest.Label.LIBRARY_NAME) {
+      renewal.noteLibrary(library);
     }
     Account formerLogIn = loggedIn;
     ParsedRequest judged = judge(words, request, insideMulti);
@@ -178,9 +184,9 @@ public final class ClientAccess {
     return new ScreenedRequest(request, edit, false, revocationsAtScreening);
   }
 
-  private void become(Account who) {
+  private void become(Account who, UserTable users) {
     loggedIn = who;
-    table = control.table();
+    table = users;
     account = continuationOf(who, table).orElse(null);
     unrestricted = account != null && account.permissions().includes(Permissions.ALL);
   }
@@ -247,7 +253,7 @@ public final class ClientAccess {
     } else if (name.equals(User.DEFAULT.name()) && table.anonymous().isPresent()) {
       // It has proved nothing, and must not outlast the password that this user may be given.
       if (request.user().isPresent()) {
-        logInAs(null, insideMulti);
+        logInAs(null, null, insideMulti);
       }
       return request.user().isPresent() ? new Call.Local(success) : new Call.Failing(NO_PASSWORD);
     } else {
@@ -256,15 +262,20 @@ public final class ClientAccess {
     if (found.isEmpty()) {
       return new Call.Failing(WRONG_PASSWORD);
     }
-    logInAs(found.get(), insideMulti);
+    logInAs(found.get(), request.password(), insideMulti);
     return new Call.Local(success);
   }
 
-  private void logInAs(Account who, boolean insideMulti) {
+  private void logInAs(Account who, Bytes password, boolean insideMulti) {
+    Runnable logIn =
+        () -> {
+          renewal.notePassword(password);
+          become(who, control.table());
+        };
     if (insideMulti) {
-      queuedLogIn = () -> become(who);
+      queuedLogIn = logIn;
     } else {
-      become(who);
+      logIn.run();
     }
   }
 
