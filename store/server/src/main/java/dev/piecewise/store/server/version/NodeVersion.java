@@ -90,7 +90,7 @@ public final class NodeVersion {
 
   /** A new cluster has no earlier release to go back to. */
   public void founded() throws IOException {
-    learn(release.newest());
+    store(release.newest());
   }
 
   /**
@@ -114,6 +114,7 @@ public final class NodeVersion {
   void learn(int version) throws IOException {
     if (version > stored) {
       store(version);
+      log.info("The cluster is now at version {}.", version);
     }
   }
 
@@ -121,7 +122,6 @@ public final class NodeVersion {
     if (version > stored) {
       DurableFiles.replace(folder.resolve(FILE + version), new byte[0]);
       stored = version;
-      log.info("The cluster is now at version {}.", version);
       var _ = reviewPeers.get().thenRun(() -> active.accumulateAndGet(version, Math::max));
     }
   }
