@@ -270,6 +270,12 @@ final class DataFolder implements AutoCloseable {
         .adopt(ownerOf(machineBinding, name), sorted);
   }
 
+  long bytesForMerges() {
+    return stores.get(StorageKind.ROCKS_DB) instanceof RocksStore tables
+        ? tables.bytesForMerges()
+        : 0;
+  }
+
   List<String> tablesOf(Interface<?> main) {
     return ((RocksStore) stores.get(StorageKind.ROCKS_DB)).ownersAfter(ownerOf(main, ""));
   }

@@ -305,6 +305,11 @@ public final class Node implements AutoCloseable {
     return folder.isHung();
   }
 
+  /** See {@link dev.piecewise.runtime.disk.RocksStore#bytesForMerges}. */
+  public long bytesForMerges() {
+    return folder.bytesForMerges();
+  }
+
   /** Whether the last attempt to reach a peer failed. */
   public boolean isSuspected(int peer) {
     return network.isSuspected(peer);

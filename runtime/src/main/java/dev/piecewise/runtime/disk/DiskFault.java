@@ -17,11 +17,16 @@ public final class DiskFault {
       }
       if (cause instanceof DamagedDisk
           || cause instanceof IOException
-          || (cause instanceof RocksDBException rocks && has(rocks, Status.Code.IOError))) {
+          || (cause instanceof RocksDBException rocks && isOfTheDisk(rocks))) {
         return Optional.of(cause);
       }
     }
     return Optional.empty();
+  }
+
+  /** Java has no name for the refusal of a compaction that lacks room. */
+  private static boolean isOfTheDisk(RocksDBException failure) {
+    return has(failure, Status.Code.IOError) || has(failure, Status.Code.Undefined);
   }
 
   static boolean has(RocksDBException failure, Status.Code code) {

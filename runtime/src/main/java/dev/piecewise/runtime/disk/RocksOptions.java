@@ -38,6 +38,9 @@ final class RocksOptions implements AutoCloseable {
    */
   private static final int OPEN_FILES = 1_200;
 
+  /** Small runs go on being merged beside a large job. */
+  static final int MERGES_AT_ONCE = 2;
+
   private static final long FILE_BYTES = 12 << 20;
 
   /** Families that grow alike would all merge at once, if they did so at the same count of runs. */
@@ -81,8 +84,8 @@ final class RocksOptions implements AutoCloseable {
             .setCreateIfMissing(true)
             .setMaxOpenFiles(OPEN_FILES)
             .setDbWriteBufferSize(settings.memtableBytes())
-            // One flush and two merges: small runs go on being merged beside a large job.
-            .setMaxBackgroundJobs(3)
+            // The other is a flush.
+            .setMaxBackgroundJobs(MERGES_AT_ONCE + 1)
             // Spinning for another writer takes the core from a machine that could use it.
             .setEnableWriteThreadAdaptiveYield(false)
             .setAllowConcurrentMemtableWrite(false)

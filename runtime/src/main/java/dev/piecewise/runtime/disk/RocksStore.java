@@ -2,6 +2,7 @@ package dev.piecewise.runtime.disk;
 
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -177,6 +180,27 @@ public final class RocksStore implements DiskStore {
     RocksFiles.vouchForManifest(folder, syncedEnd);
   }
 
+  /**
+   * How much more space its merges may need. Each keeps a whole family's files until it has written
+   * them anew. Blocks, and gives 0 once the store is closing.
+   */
+  public synchronized long bytesForMerges() {
+    if (closing.getCount() == 0) {
+      return 0;
+    }
+    List<Long> largestFirst =
+        columnFamilies.all().stream()
+            .map(family -> database.getColumnFamilyMetaData(family).size())
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    File[] tables = folder.toFile().listFiles((_, name) -> name.endsWith(".sst"));
+    long written =
+        Stream.ofNullable(tables).flatMap(Stream::of).mapToLong(File::length).sum()
+            - largestFirst.stream().reduce(0L, Long::sum);
+    long most = largestFirst.stream().limit(RocksOptions.MERGES_AT_ONCE).reduce(0L, Long::sum);
+    return Math.clamp(most - written, 0, most);
+  }
+
   @Override
   public void sync(Runnable done) {
     flush(List.copyOf(owners.values()), done);
@@ -243,7 +267,9 @@ public final class RocksStore implements DiskStore {
   public void close() {
     owners.values().forEach(RocksRows::seal);
     boolean spilled = writeBufferFlusher.finish();
-    closing.countDown();
+    synchronized (this) {
+      closing.countDown();
+    }
     waiters.add(new Waiter(List.of(), () -> {}));
     flushing.join();
     spaceReclaimer.close();

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.codec.Codec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 class SpaceReclaimerTest {
   private static final int ROW_BYTES = 10_000;
@@ -97,8 +100,30 @@ class SpaceReclaimerTest {
     }
   }
 
+  /** B385. */
+  @Test
+  void mergesNeedRoomForTheTwoLargestDisks() throws Exception {
+    try (RocksStore store = openWithLargeBuffers()) {
+      List.of(300, 100, 200).forEach(rows -> fill(store.disk("of " + rows, _ -> {}), rows));
+      store.awaitSync();
+      assertThat(store.bytesForMerges()).isBetween(500L * ROW_BYTES, 520L * ROW_BYTES);
+
+      Files.write(folder.resolve("999999.sst"), new byte[150 * ROW_BYTES]);
+      assertThat(store.bytesForMerges())
+          .as("once a merge has written some")
+          .isBetween(350L * ROW_BYTES, 370L * ROW_BYTES);
+    }
+  }
+
+  /** B384. */
+  @Test
+  void aCompactionThatIsRefusedForLackOfRoomIsAFaultOfTheDisk() {
+    var refusal = new RocksDBException(new Status(Status.Code.Undefined, Status.SubCode.None, ""));
+    assertThat(DiskFault.behind(refusal)).contains(refusal);
+  }
+
   /** So that no compaction begins by itself. */
-  private DiskStore openWithLargeBuffers() throws IOException {
+  private RocksStore openWithLargeBuffers() throws IOException {
     return new RocksStore(
         folder,
         new RocksStore.Settings(256 << 20, 256 << 20, Duration.ofMillis(5), "test"),

@@ -28,15 +28,18 @@ final class FeedDiskGuard implements AutoCloseable {
     long seconds = Backup.LEASE_TICK.toSeconds();
     Runnable look =
         () -> {
-          if (isNearlyFull(folder.toFile())) {
+          // Rows go on arriving while a merge runs, and the tables may have a volume of their own.
+          long forMerges = node.bytesForMerges() / 2 * 3;
+          if (isNearlyFull(folder.toFile(), 0)
+              || isNearlyFull(folder.resolve("table").toFile(), forMerges)) {
             monitor.sample().flatMap(NodeSample::map).ifPresent(map -> endFeeds(node, map));
           }
         };
     var _ = thread.scheduleWithFixedDelay(look, seconds, seconds, TimeUnit.SECONDS);
   }
 
-  private static boolean isNearlyFull(File disk) {
-    return disk.getUsableSpace()
+  private static boolean isNearlyFull(File disk, long bytesForMerges) {
+    return disk.getUsableSpace() - bytesForMerges
         < Math.min(MOST_RESERVE_BYTES, disk.getTotalSpace() / RESERVES_IN_A_DISK);
   }
 
