@@ -6,13 +6,27 @@ import dev.piecewise.checker.Suite;
 import dev.piecewise.machine.Interface;
 import java.util.List;
 
-/** The rules for generations keep histories apart, wherever a recovery is interrupted. */
+/** Generations and leases keep histories apart, wherever a recovery or a process is held up. */
 public final class GenerationChecks implements Suite {
   private static final Interface<Object> CLUSTER = Interface.of("generations", Object.class);
 
   @Override
   public List<Check> checks() {
-    return List.of(check("generation.witnessed", true), check("generation.unwitnessed", false));
+    return List.of(
+        check("generation.witnessed", true),
+        check("generation.unwitnessed", false),
+        lease("lease.recovery", AnyRenewals.Rival.RECOVERY),
+        lease("lease.unseen-clone", AnyRenewals.Rival.UNSEEN_CLONE),
+        lease("lease.seen-clone", AnyRenewals.Rival.SEEN_CLONE));
+  }
+
+  private static Check lease(String name, AnyRenewals.Rival rival) {
+    return Check.named(name)
+        .of(
+            Piece.model("any renewals")
+                .bind(_ -> new AnyRenewals(rival), CLUSTER)
+                .start(CLUSTER.at(0)))
+        .reachesMark("the rival counts");
   }
 
   private static Check check(String name, boolean witnessed) {
