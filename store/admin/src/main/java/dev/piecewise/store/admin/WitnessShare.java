@@ -5,7 +5,6 @@ import static dev.piecewise.store.admin.MountTable.realPathOf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Tells an unused witness from one whose file share is not mounted, which looks as empty but may
@@ -35,27 +34,28 @@ record WitnessShare(Path witness, Path systemRoot) {
   /**
    * For a sole founder, which no other can show that the folder is shared.
    *
-   * @param isOnOneMachine whether it has a loopback address. It then needs no share, and is refused
-   *     only what looks like a bare mount point
+   * @param isOnOneMachine whether it has a loopback address. It then needs no marker for a witness
+   *     beside its data, or right in a mounted file system
    */
   void requireMarked(Path data, boolean isOnOneMachine) throws IOException {
     Path nearest = nearestExisting(witness).toRealPath();
     boolean isMarked =
         Files.exists(nearest.resolve(MARKER)) || Files.exists(witness.resolveSibling(MARKER));
-    if (!isMarked && (!isOnOneMachine || mayBeBareMountPoint(nearest, data))) {
+    if (!isMarked && !(isOnOneMachine && isATrial(nearest, data))) {
       throw refusal(
           "%s has no file named %s".formatted(nearest, MARKER),
           " If it is mounted, make that file on it, by hand and only once.");
     }
   }
 
-  private boolean mayBeBareMountPoint(Path folder, Path data) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.findAny().isEmpty()
-          && !Files.exists(witness)
-          && !realPathOf(data).startsWith(folder)
-          && !MountTable.read(systemRoot).mounted().contains(folder.toString());
-    }
+  private boolean isATrial(Path nearest, Path data) throws IOException {
+    Path above =
+        Files.exists(witness) && nearest.getParent() != null ? nearest.getParent() : nearest;
+    boolean isBesideTheData = above.getParent() != null && realPathOf(data).startsWith(above);
+    boolean isMounted =
+        nearest.getParent() != null
+            && MountTable.read(systemRoot).mounted().contains(nearest.toString());
+    return isBesideTheData || isMounted;
   }
 
   private Exit refusal(String evidence, String otherwise) {

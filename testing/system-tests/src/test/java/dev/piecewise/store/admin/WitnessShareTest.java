@@ -123,6 +123,18 @@ class WitnessShareTest {
   }
 
   @Test
+  void onALoopbackAddressOnlyAWitnessBesideTheDataNeedsNoMarker() throws IOException {
+    Path data = dir.resolve("var/data");
+    Path bare = Files.createDirectories(dir.resolve("mnt/witness"));
+    for (Path witness : List.of(bare, dir.resolve("mnt/missing/books"))) {
+      assertThatThrownBy(() -> shareOf(witness).requireMarked(data, true))
+          .hasMessageContaining("Mount the share");
+    }
+    assertThatNoException()
+        .isThrownBy(() -> shareOf(data.resolveSibling("witness")).requireMarked(data, true));
+  }
+
+  @Test
   void aNewFolderOnTheDataFoldersOwnDiskIsAccepted() throws IOException {
     assertAccepted(share);
     write("etc/fstab", "#" + entry("ext4"));
