@@ -258,7 +258,9 @@ public final class NodeCommand implements Callable<Integer> {
     ClusterConfig approved =
         config.withConnectivity(listening.approve(config.connectivity(), self));
     approved.connectivity().nodeTls().ifPresent(CertificateWatch::start);
-    var clusterBootstrap = new ClusterBootstrap(approved, id, data, clusterSecret);
+    var clusterBootstrap =
+        new ClusterBootstrap(
+            approved, id, data, clusterSecret, node -> describedAt(node, approved));
     // A node that has joined takes its description from the very folder that is in question.
     Optional<ClusterConfig> founded = clusterBootstrap.run(joining != null, ended::isDone);
     if (founded.isEmpty()) {
@@ -286,6 +288,14 @@ public final class NodeCommand implements Callable<Integer> {
     clusterBootstrap.awaitConfirmation(ended::isDone);
     ended.get();
     return Exit.HELD;
+  }
+
+  private static Optional<ClusterConfig> describedAt(Address node, ClusterConfig own) {
+    try {
+      return Optional.of(ClusterSnapshot.configAt(node, own.connectivity()));
+    } catch (Exit _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns its location. */

@@ -23,6 +23,7 @@ import dev.piecewise.store.server.node.ClusterBinding.Prepared;
 import dev.piecewise.store.server.node.ClusterBinding.Unbound;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
+import dev.piecewise.store.server.witness.WitnessForwarding;
 import dev.piecewise.store.server.witness.WitnessLocation;
 import dev.piecewise.store.server.witness.WitnessTaken;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,10 +66,27 @@ public final class ClusterBootstrap {
   private final Path folder;
   private final ClusterSecret clusterSecret;
   private final LatestFounding latestFounding;
+  private final Function<Address, Optional<ClusterConfig>> describedAt;
+  private final FoundingMembers members;
+
+  /** Whether this machine remembers the folder's founding. */
+  private boolean isVouchedFor;
+
+  /** Null until it is needed. There is only one, so a share that hangs takes only one thread. */
+  private WitnessAccess witnessAccess;
+
   private Duration pause = FIRST_PAUSE;
   private Optional<Bound> unconfirmed = Optional.empty();
 
-  public ClusterBootstrap(ClusterConfig config, int id, Path folder, ClusterSecret clusterSecret) {
+  /** {@code describedAt} asks the node at a client address how its cluster is now. */
+  public ClusterBootstrap(
+      ClusterConfig config,
+      int id,
+      Path folder,
+      ClusterSecret clusterSecret,
+      Function<Address, Optional<ClusterConfig>> describedAt) {
+    this.describedAt = describedAt;
+    this.members = new FoundingMembers(config, id);
     this.clusterSecret = clusterSecret;
     this.config = config;
     this.id = id;
@@ -152,12 +171,11 @@ public final class ClusterBootstrap {
   /** False if the wait was cancelled. */
   private boolean awaitUncontested(Bound own, BooleanSupplier cancelled)
       throws IOException, InterruptedException {
-    boolean isVouchedFor =
-        latestFounding.require(own.founding(), folder) || config.founding() != null;
-    Optional<String> doubt = doubtOf(own, isVouchedFor);
+    isVouchedFor = latestFounding.require(own.founding(), folder);
+    Optional<String> doubt = doubtOf(own);
     if (doubt.isPresent()) {
       try (var _ = respondAs(own)) {
-        for (String logged = ""; doubt.isPresent(); doubt = doubtOf(own, isVouchedFor)) {
+        for (String logged = ""; doubt.isPresent(); doubt = doubtOf(own)) {
           if (!doubt.get().equals(logged)) {
             logged = doubt.get();
             log.warn("This node does not serve yet: {}.", logged);
@@ -172,8 +190,14 @@ public final class ClusterBootstrap {
     return true;
   }
 
-  /** Unless the machine or the description vouches for the founding, most nodes must. */
-  private Optional<String> doubtOf(Bound own, boolean isVouchedFor) throws InterruptedException {
+  /** Unless the machine vouches for the founding, most of its present nodes must. */
+  private Optional<String> doubtOf(Bound own) throws InterruptedException {
+    if (!isVouchedFor) {
+      ConfigSource source = config.founding() == null ? ConfigSource.OPERATOR : ConfigSource.JOIN;
+      askWitness(own, new WitnessForwarding(NodeWiring.codec())::recordIn)
+          .ifPresent(record -> members.follow(record.topology(), source));
+      members.dropThoseRemovedIn(config);
+    }
     return switch (confirm(own)) {
       case Contested(String reason) -> Optional.of(reason);
       case Undecided(String reason) when !isVouchedFor ->
@@ -188,27 +212,35 @@ public final class ClusterBootstrap {
 
   /**
    * The description that a node took when it joined is never brought up to date, so half of the
-   * nodes in it may be a minority. Such a node goes by its witness.
+   * nodes in it may be a minority. Such a node goes by its machine and its witness.
    */
   private Decision confirm(Bound own) throws InterruptedException {
     Decision decision = poll(own);
     if (decision instanceof Accept) {
       latestFounding.store(own.founding());
-    } else if (!(decision instanceof Undecided) && config.founding() != null && isWitnessed(own)) {
+    } else if (!(decision instanceof Undecided)
+        && config.founding() != null
+        && isVouchedFor
+        && askWitness(own, it -> Optional.of(it.latestName())).isPresent()) {
       decision = new Accept(own);
     }
     unconfirmed = unlessRefused(decision) instanceof Accept ? Optional.empty() : Optional.of(own);
     return decision;
   }
 
-  private boolean isWitnessed(Bound bound) {
+  /** Empty if there is none, or it is out of reach. */
+  private <T> Optional<T> askWitness(Bound bound, WitnessAccess.Operation<Optional<T>> question) {
     String location = WitnessLocation.storedIn(folder);
-    return !location.equals(Witness.NONE)
-        && new WitnessAccess(folder, bound.founding().id())
-            .submit(location, WitnessFolder::latestName)
-            .orTimeout(WITNESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .handle((_, failure) -> failure == null)
-            .join();
+    if (location.equals(Witness.NONE)) {
+      return Optional.empty();
+    } else if (witnessAccess == null) {
+      witnessAccess = new WitnessAccess(folder, bound.founding().id());
+    }
+    return witnessAccess
+        .submit(location, question)
+        .orTimeout(WITNESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> Optional.empty())
+        .join();
   }
 
   private Optional<ClusterConfig> awaitFounding(ClusterBinding own, BooleanSupplier cancelled)
@@ -298,7 +330,7 @@ public final class ClusterBootstrap {
   }
 
   private Decision poll(ClusterBinding own) throws InterruptedException {
-    var rules = new BootstrapRules(id, config.ids(), config.founders());
+    var rules = new BootstrapRules(id, members.ids(), config.founders());
     Map<Integer, ClusterBinding> answers = new ConcurrentHashMap<>(Map.of(id, own));
     List<Integer> informants = rules.informants(ThreadLocalRandom.current());
     if (own instanceof Prepared && !informants.isEmpty()) {
@@ -314,7 +346,24 @@ public final class ClusterBootstrap {
     var others = new ArrayList<>(rules.nodes());
     others.removeAll(answers.keySet());
     Collections.shuffle(others);
-    return ask(others, rules, answers);
+    Decision decision = ask(others, rules, answers);
+    return own instanceof Unbound && decision instanceof Undecided
+        ? withoutTheRemoved(answers).orElse(decision)
+        : decision;
+  }
+
+  /** An empty folder knows no witness. If only one founding answers, it says who has left. */
+  private Optional<Decision> withoutTheRemoved(Map<Integer, ClusterBinding> answers) {
+    List<Integer> bound =
+        answers.keySet().stream().filter(it -> answers.get(it) instanceof Bound).toList();
+    if (bound.stream().map(it -> ((Bound) answers.get(it)).founding()).distinct().count() != 1) {
+      return Optional.empty();
+    }
+    var present = new FoundingMembers(config, id);
+    int informant = bound.get(ThreadLocalRandom.current().nextInt(bound.size()));
+    describedAt.apply(config.node(informant).client()).ifPresent(present::dropThoseRemovedIn);
+    return Optional.of(
+        new BootstrapRules(id, present.ids(), config.founders()).decide(Map.copyOf(answers)));
   }
 
   /** Asks these nodes side by side, and returns as soon as the answers settle the matter. */
@@ -327,10 +376,11 @@ public final class ClusterBootstrap {
     for (int asked = 0, done = 0; done < nodes.size() && !isFinal(decision); ) {
       while (asked < Math.min(nodes.size(), done + MOST_QUESTIONS)) {
         int node = nodes.get(asked++);
+        Address address = members.addressOf(node);
         Thread.startVirtualThread(
             () -> {
               try {
-                ClusterIdQuery.ask(clusterSecret, home, node, config.node(node).peer().resolve())
+                ClusterIdQuery.ask(clusterSecret, home, node, address.resolve())
                     .filter(answer -> answer.node() == node)
                     .flatMap(
                         answer -> ClusterBinding.parse(config, answer.cluster(), answer.details()))

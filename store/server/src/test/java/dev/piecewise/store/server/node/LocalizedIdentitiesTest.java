@@ -10,6 +10,7 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -49,7 +50,9 @@ class LocalizedIdentitiesTest {
     StoreNode.claim(CONFIG, 0, data);
     FolderOwnership.transfer(data, 0, CONFIG.identity(), AS_305D4910_WROTE_IT);
 
-    assertThat(new ClusterBootstrap(CONFIG, 0, data, ClusterSecret.draw()).run(false, () -> true))
+    assertThat(
+            new ClusterBootstrap(CONFIG, 0, data, ClusterSecret.draw(), _ -> Optional.empty())
+                .run(false, () -> true))
         .isPresent();
 
     assertThat(FolderOwnership.clusterOf(data, 0)).contains(CONFIG.identity());
