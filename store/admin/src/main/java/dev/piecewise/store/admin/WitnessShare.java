@@ -5,6 +5,7 @@ import static dev.piecewise.store.admin.MountTable.realPathOf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
  * Tells an unused witness from one whose file share is not mounted, which looks as empty but may
@@ -35,7 +36,7 @@ record WitnessShare(Path witness, Path systemRoot) {
    * For a sole founder, which no other can show that the folder is shared.
    *
    * @param isOnOneMachine whether it has a loopback address. It then needs no marker for a witness
-   *     beside its data, or right in a mounted file system
+   *     beside its data or other files, or right in a mounted file system
    */
   void requireMarked(Path data, boolean isOnOneMachine) throws IOException {
     Path nearest = nearestExisting(witness).toRealPath();
@@ -55,7 +56,16 @@ record WitnessShare(Path witness, Path systemRoot) {
     boolean isMounted =
         nearest.getParent() != null
             && MountTable.read(systemRoot).mounted().contains(nearest.toString());
-    return isBesideTheData || isMounted;
+    return isBesideTheData || isMounted || isNewInAFolderInUse();
+  }
+
+  private boolean isNewInAFolderInUse() throws IOException {
+    if (Files.exists(witness) || !Files.isDirectory(witness.getParent())) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(witness.getParent())) {
+      return files.findAny().isPresent();
+    }
   }
 
   private Exit refusal(String evidence, String otherwise) {
