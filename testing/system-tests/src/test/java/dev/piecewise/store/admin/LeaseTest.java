@@ -146,6 +146,22 @@ class LeaseTest {
     }
   }
 
+  /** B379. Node 3 may have survived a recovery, and an empty folder knows of no witness. */
+  @Test
+  void aStartOnAnEmptyFolderGivesNoLease() throws Exception {
+    try (var cluster = TestCluster.start(dir, 4, 1, "--no-balance", "--coordinators=1")) {
+      set(cluster, 4, "k", "old");
+      List.of(3, 4).forEach(cluster::kill);
+      Scenes.unmount(cluster.witness());
+      Folders.erase(cluster.data(4));
+
+      cluster.start(4);
+      assertNeverAnswers(cluster.connect(4), "k");
+      Scenes.mount(cluster.witness());
+      assertHolds(cluster, 4, "k", "old");
+    }
+  }
+
   private static void pauseWhileTheShareGoes(TestCluster cluster) throws Exception {
     MAJORITY.forEach(cluster::pause);
     Scenes.unmount(cluster.witness());

@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * @param standing what the sender's topology has under the receiver's id
  * @param receiverAddress where it has that member, or 0
  * @param described the sender's description, until its topology has the sender at {@code address}
- * @param receiverSerial that of the receiver's latest start, by {@link PeerStarts}. 0 is not sent
+ * @param receiverSerial that of the receiver's latest start, by {@link PeerStarts}
+ * @param membershipEpoch see {@link Membership#epoch}. If the last two are 0, they are not sent
  */
 record Credentials(
     GenerationState state,
@@ -24,7 +25,8 @@ record Credentials(
     Standing standing,
     int receiverAddress,
     Map<Integer, Integer> described,
-    long receiverSerial) {
+    long receiverSerial,
+    long membershipEpoch) {
   enum Standing {
     NO_TOPOLOGY,
     MEMBER,
@@ -38,8 +40,8 @@ record Credentials(
     out.putInt(address).put((byte) standing.ordinal()).putInt(receiverAddress);
     out.put((byte) described.size());
     described.forEach((id, hash) -> out.putInt(id).putInt(hash));
-    if (receiverSerial != 0) {
-      out.putLong(receiverSerial);
+    if (receiverSerial != 0 || membershipEpoch != 0) {
+      out.putLong(receiverSerial).putLong(membershipEpoch);
     }
     return Bytes.wrap(Arrays.copyOf(out.array(), out.position()));
   }
@@ -57,11 +59,13 @@ record Credentials(
       for (int left = GenerationCodec.countIn(in, PeerAddresses.MOST_NODES); left > 0; left--) {
         described.put(in.getInt(), in.getInt());
       }
-      long serial = in.hasRemaining() ? in.getLong() : 0;
+      boolean hasMore = in.hasRemaining();
+      long serial = hasMore ? in.getLong() : 0;
+      long epoch = hasMore ? in.getLong() : 0;
       return in.hasRemaining()
           ? Optional.empty()
           : Optional.of(
-              new Credentials(state, address, standing, receiverAddress, described, serial));
+              new Credentials(state, address, standing, receiverAddress, described, serial, epoch));
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       return Optional.empty();
     }

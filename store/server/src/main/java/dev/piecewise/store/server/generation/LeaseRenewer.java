@@ -3,8 +3,10 @@ package dev.piecewise.store.server.generation;
 import dev.piecewise.store.contracts.placement.Witness;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,15 +31,16 @@ public final class LeaseRenewer implements AutoCloseable {
    * @param ids those that could survive a recovery
    * @param roundTrip completes once that peer has answered as one of this node's generation
    */
-  public record Peers(
-      Supplier<List<Integer>> ids, IntFunction<CompletableFuture<Void>> roundTrip) {}
+  public record Peers(List<Integer> ids, IntFunction<CompletableFuture<Void>> roundTrip) {}
 
   private final NodeLease lease;
   private final WitnessPoller poller;
-  private final Peers peers;
+  private final Supplier<Optional<Peers>> knownPeers;
   private final LongSupplier uptimeMillis;
   private final Thread thread = Thread.ofPlatform().daemon().name("lease").unstarted(this::run);
   private volatile long triedAtMillis;
+  private final AtomicInteger retriesWanted = new AtomicInteger();
+  private volatile int retriesMade;
   private boolean hasTriedOnce;
   private String loggedObstacle = "";
   private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
@@ -45,10 +48,13 @@ public final class LeaseRenewer implements AutoCloseable {
 
   /** Tries the witness before it returns, but no peer. */
   public LeaseRenewer(
-      NodeLease lease, WitnessPoller poller, Peers peers, LongSupplier uptimeMillis) {
+      NodeLease lease,
+      WitnessPoller poller,
+      Supplier<Optional<Peers>> knownPeers,
+      LongSupplier uptimeMillis) {
     this.lease = lease;
     this.poller = poller;
-    this.peers = peers;
+    this.knownPeers = knownPeers;
     this.uptimeMillis = uptimeMillis;
     long beganMillis = uptimeMillis.getAsLong();
     hasTriedOnce = askWitness();
@@ -61,14 +67,24 @@ public final class LeaseRenewer implements AutoCloseable {
 
   /** If not, as after a pause, the node will know within a second whether it has a lease. */
   public boolean hasTriedLately() {
-    return uptimeMillis.getAsLong() - triedAtMillis < NodeLease.VALIDITY.toMillis();
+    return uptimeMillis.getAsLong() - triedAtMillis < NodeLease.VALIDITY.toMillis()
+        && !isRetryDue();
+  }
+
+  /** The node has learned whom to ask, so its earlier tries say nothing. */
+  public void retry() {
+    retriesWanted.incrementAndGet();
+  }
+
+  private boolean isRetryDue() {
+    return retriesMade < retriesWanted.get();
   }
 
   private void run() {
     try {
       while (true) {
         long nowMillis = lease.fence().tick();
-        if (nowMillis - triedAtMillis >= PERIOD.toMillis()) {
+        if (nowMillis - triedAtMillis >= PERIOD.toMillis() || isRetryDue()) {
           renew(nowMillis);
         }
         Thread.sleep(NAP);
@@ -79,12 +95,15 @@ public final class LeaseRenewer implements AutoCloseable {
   }
 
   private void renew(long beganMillis) {
+    int retries = retriesWanted.get();
     if (!askWitness()) {
-      askPeers();
+      long askedMillis = lease.fence().tick();
+      knownPeers.get().ifPresent(peers -> askPeers(peers, askedMillis));
     }
-    boolean wasPaused = hasTriedOnce && !hasTriedLately();
-    hasTriedOnce = true;
     long sinceMillis = uptimeMillis.getAsLong() - triedAtMillis;
+    boolean wasPaused = hasTriedOnce && sinceMillis >= NodeLease.VALIDITY.toMillis();
+    hasTriedOnce = true;
+    retriesMade = retries;
     triedAtMillis = beganMillis;
     if (wasPaused) {
       log.info("This node could not renew its lease for {} ms.", sinceMillis);
@@ -127,9 +146,8 @@ public final class LeaseRenewer implements AutoCloseable {
     return awaitAll(Stream.of(reading));
   }
 
-  private void askPeers() {
-    long beganMillis = lease.fence().tick();
-    List<Integer> ids = peers.ids().get();
+  private void askPeers(Peers peers, long beganMillis) {
+    List<Integer> ids = peers.ids();
     lease.onPeersAsked(ids, !poller.location().equals(Witness.NONE), beganMillis);
     awaitAll(
         ids.stream()

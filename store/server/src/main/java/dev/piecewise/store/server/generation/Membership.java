@@ -1,13 +1,14 @@
 package dev.piecewise.store.server.generation;
 
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.server.generation.Credentials.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Who a node takes its peers to be.
@@ -38,16 +39,21 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
     return addressOf(self).isPresent() && !isAtHome();
   }
 
-  /** The other nodes that may hold replicas. Without a topology, all that are described. */
+  /** The other nodes that may hold replicas. A description may lack some, so it is not asked. */
   List<Integer> otherHolders() {
-    Stream<Integer> holders =
-        topology.equals(Topology.NONE)
-            ? described.keySet().stream().sorted()
-            : topology.members().stream()
-                .filter(member -> member.role() != ClusterMember.Role.REMOVED)
-                .filter(member -> member.role() != ClusterMember.Role.COORDINATOR_ONLY)
-                .map(ClusterMember::id);
-    return holders.filter(node -> node != self).toList();
+    return topology.members().stream()
+        .filter(member -> member.role() != ClusterMember.Role.REMOVED)
+        .filter(member -> member.role() != ClusterMember.Role.COORDINATOR_ONLY)
+        .map(ClusterMember::id)
+        .filter(node -> node != self)
+        .toList();
+  }
+
+  /** That of the topology in which a member or the witness last changed. */
+  long epoch() {
+    return topology.members().stream()
+        .mapToLong(ClusterMember::epoch)
+        .reduce(topology.settings().map(ClusterSettings::epoch).orElse(0L), Math::max);
   }
 
   PeerAddresses addresses() {
@@ -58,14 +64,15 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
             .collect(Collectors.toMap(ClusterMember::id, member -> member.addresses().peer())));
   }
 
-  Credentials credentialsFor(int peer, GenerationState state, long peerSerial) {
+  Credentials credentialsFor(int peer, GenerationState state, OptionalLong peerSerial) {
     return new Credentials(
         state,
         ownAddress(),
         standingOf(peer),
         addressOf(peer).map(String::hashCode).orElse(0),
         isAtHome() ? Map.of() : addresses().described(),
-        peerSerial);
+        peerSerial.orElse(0),
+        peerSerial.isPresent() ? epoch() : 0);
   }
 
   /** Whether a peer is of a copy of this cluster, which runs at other addresses. */

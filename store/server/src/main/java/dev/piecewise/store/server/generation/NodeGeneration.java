@@ -7,8 +7,12 @@ import dev.piecewise.store.server.generation.GenerationState.Stores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +43,9 @@ public final class NodeGeneration implements Admission {
 
     void failed(UncheckedIOException failure);
 
-    /** The serial of that peer's latest start, or 0 to tell it of none. */
-    default long startOf(int peer) {
-      return 0;
+    /** The serial of that peer's latest start, or 0. Empty while hellos are those of version 1. */
+    default OptionalLong startOf(int peer) {
+      return OptionalLong.empty();
     }
 
     /** A peer knows a start of this node with that serial. None of its messages has passed yet. */
@@ -52,6 +56,9 @@ public final class NodeGeneration implements Admission {
   private volatile GenerationState state;
   private volatile Membership membership;
   private volatile boolean stopping;
+
+  /** By peer, the {@link Membership#epoch} in its last hello. */
+  private final Map<Integer, Long> peerEpochs = new ConcurrentHashMap<>();
 
   /** Null until the node's machines are about to start. */
   private volatile Listener listener;
@@ -97,9 +104,27 @@ public final class NodeGeneration implements Admission {
     return membership.addresses();
   }
 
-  /** The peers from which a recovery could go on without this node. */
-  public List<Integer> possibleSurvivors() {
-    return membership.otherHolders();
+  /**
+   * The peers from which a recovery could go on without this node, which takes a topology to know.
+   * A round trip does not count with a peer that has heard of later members, since one of those may
+   * be the survivor.
+   */
+  public Optional<LeaseRenewer.Peers> possibleSurvivors(
+      IntFunction<CompletableFuture<Void>> roundTrip) {
+    Membership known = membership;
+    if (known.topology().equals(Topology.NONE)) {
+      return Optional.empty();
+    }
+    long epoch = known.epoch();
+    IntFunction<CompletableFuture<Void>> unlessAhead =
+        peer ->
+            peerEpochs.getOrDefault(peer, 0L) <= epoch
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new IOException("it knows later members"));
+    return Optional.of(
+        new LeaseRenewer.Peers(
+            known.otherHolders(),
+            peer -> roundTrip.apply(peer).thenCompose(_ -> unlessAhead.apply(peer))));
   }
 
   /** Whether the node's topology has it at another address. */
@@ -138,7 +163,7 @@ public final class NodeGeneration implements Admission {
   public void noteTopology(Topology topology) {
     Membership before = membership;
     membership = before.with(topology);
-    if (before.isAtHome() != membership.isAtHome()) {
+    if (before.isAtHome() != membership.isAtHome() || before.epoch() != membership.epoch()) {
       listener.changed();
     }
   }
@@ -156,7 +181,8 @@ public final class NodeGeneration implements Admission {
   @Override
   public Bytes credentialsFor(int peer) {
     return membership
-        .credentialsFor(peer, state, listener == null ? 0 : listener.startOf(peer))
+        .credentialsFor(
+            peer, state, listener == null ? OptionalLong.empty() : listener.startOf(peer))
         .encode();
   }
 
@@ -177,6 +203,7 @@ public final class NodeGeneration implements Admission {
     }
     GenerationState own = state;
     if (own.admits(theirs.state())) {
+      peerEpochs.put(peer, theirs.membershipEpoch());
       if (listener != null) {
         listener.startReported(theirs.receiverSerial());
       }

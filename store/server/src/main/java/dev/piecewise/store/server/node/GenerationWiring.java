@@ -26,7 +26,7 @@ import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
@@ -39,8 +39,7 @@ final class GenerationWiring implements AutoCloseable {
   private final PeerStarts peerStarts;
   private final NodeVersion version;
 
-  /** Whether the node knows neither a topology nor a witness, and so has nothing to answer from. */
-  private volatile boolean isEmpty;
+  private boolean hasTopology;
 
   /** Null until the node serves. */
   private WitnessPoller poller;
@@ -53,7 +52,6 @@ final class GenerationWiring implements AutoCloseable {
     this.folder = folder;
     this.version = version;
     peerStarts = new PeerStarts(folder);
-    isEmpty = !WitnessLocation.isStoredIn(folder);
     generation = new NodeGeneration(folder, Node.hasStores(folder), id, config.peerAddresses());
     redirect = new WitnessRedirect(folder);
   }
@@ -90,10 +88,9 @@ final class GenerationWiring implements AutoCloseable {
                 var _ = node.reviewPeers();
               }
             });
-    var peers =
-        new LeaseRenewer.Peers(
-            () -> isEmpty ? List.of() : generation.possibleSurvivors(), node::roundTrip);
-    renewer = new LeaseRenewer(lease, poller, peers, Uptime.SYSTEM);
+    renewer =
+        new LeaseRenewer(
+            lease, poller, () -> generation.possibleSurvivors(node::roundTrip), Uptime.SYSTEM);
     node.restrict(this::mayExchange);
     generation.listen(
         new NodeGeneration.Listener() {
@@ -124,10 +121,10 @@ final class GenerationWiring implements AutoCloseable {
           }
 
           @Override
-          public long startOf(int peer) {
+          public OptionalLong startOf(int peer) {
             return version.report().cluster() < PeerStarts.VERSION
-                ? 0
-                : peerStarts.serialOf(peer, generation.state().current().id());
+                ? OptionalLong.empty()
+                : OptionalLong.of(peerStarts.serialOf(peer, generation.state().current().id()));
           }
 
           @Override
@@ -148,10 +145,14 @@ final class GenerationWiring implements AutoCloseable {
   }
 
   void noteTopology(Topology topology) {
-    generation.noteTopology(topology);
     redirect.noteTopology(topology);
     topology.settings().ifPresent(settings -> poller.moveTo(settings.witness()));
-    isEmpty = false;
+    // After the witness, which decides how many of the peers a lease needs.
+    generation.noteTopology(topology);
+    if (!hasTopology) {
+      hasTopology = true;
+      renewer.retry();
+    }
   }
 
   void storePeerStarts() throws IOException {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.generation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.runtime.net.Admission;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +136,39 @@ class NodeGenerationTest implements NodeGeneration.Listener {
       damaged[at] ^= 1;
       assertThat(GenerationFile.decode(damaged)).contains(state);
     }
+  }
+
+  /** B379. */
+  @Test
+  void aDescriptionDoesNotSayWhoMaySurviveARecovery() throws IOException {
+    assertThat(new NodeGeneration(dir, true, 3, LIVE).possibleSurvivors(_ -> completedFuture(null)))
+        .isEmpty();
+  }
+
+  /** B379. */
+  @Test
+  void norDoesATopologyThatLacksAMemberOfWhichAPeerKnows() throws IOException {
+    var joiner =
+        new ClusterMember(4, 1, new ClusterMember.Addresses("", "e:1"), ClusterMember.Role.HOLDER);
+    Topology grown = topologyOf(LIVE).with(new Topology(1, List.of(joiner), List.of()));
+    NodeGeneration node = start(3, LIVE);
+    NodeGeneration peer = start(1, LIVE);
+    peer.noteTopology(grown);
+    assertThat(node.judge(1, peer.credentialsFor(3), true)).isEqualTo(new Admission.Admitted());
+    assertThat(survivorsOf(node).roundTrip().apply(1)).isCompletedExceptionally();
+
+    node.noteTopology(grown);
+    assertThat(survivorsOf(node).ids()).containsExactly(0, 1, 2, 4);
+    assertThat(survivorsOf(node).roundTrip().apply(1)).isCompleted();
+  }
+
+  private static LeaseRenewer.Peers survivorsOf(NodeGeneration node) {
+    return node.possibleSurvivors(_ -> completedFuture(null)).orElseThrow();
+  }
+
+  @Override
+  public OptionalLong startOf(int peer) {
+    return OptionalLong.of(0);
   }
 
   private NodeGeneration start(int node, Map<Integer, String> described) throws IOException {

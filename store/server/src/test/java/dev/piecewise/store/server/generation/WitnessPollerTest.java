@@ -67,15 +67,19 @@ class WitnessPollerTest {
             (mark, generation) -> lease.fence().onStartOnRecord(generation, mark.serial()));
     var peers =
         new LeaseRenewer.Peers(
-            () -> {
-              tries.incrementAndGet();
-              return List.of(1, 2);
-            },
+            List.of(1, 2),
             peer ->
                 silent.contains(peer)
                     ? new CompletableFuture<>()
                     : CompletableFuture.completedFuture(null));
-    return new LeaseRenewer(lease, poller, peers, clock);
+    return new LeaseRenewer(
+        lease,
+        poller,
+        () -> {
+          tries.incrementAndGet();
+          return Optional.of(peers);
+        },
+        clock);
   }
 
   @Test
