@@ -30,7 +30,12 @@ An independent test showed that remainder, and also a declared share that was mi
 The second founding can be refused only if the first needs something too. So a sole founder that other machines can reach needs a file `piecewise-share` in the witness's folder or the one above. An operator makes it, and no verb does. That is the cost: one step of set-up.
 The receipts are gone, and declared points are compared by their real paths.
 
-A founder on a loopback address can have no peer on another machine, and trials there should need no step. It needs the marker only to make a folder inside an empty one that is no mounted file system and does not hold its data.
-That is a guess, and it misses a witness that is the bare mount point itself, or whose mount point does not exist. A script that makes the marker at each installation defeats the rule too.
+A founder on a loopback address can have no peer on another machine, and trials there should need no step. At first it needed the marker only below an empty folder. That missed a witness that is the bare mount point itself, or whose mount point does not exist.
+Now it goes without only if the witness is beside its data, new among other files, or right in a mounted file system.
 
-`WitnessShareTest` has the three cases.
+## What is left
+
+A founder on a loopback address, whose share is undeclared, and whose witness looks like one of those once it is unmounted. In run A it is a first trial. In run B it has lost its disk and the share, and its peers are down. Its flags and all that it can read are the same.
+**This can be fixed:** demand the marker on loopback too. It has not been, since that breaks every script that founds one node on one machine as 305d4910 documents it, for a cluster that cannot have a second machine. A script that makes the marker at each installation defeats any such rule.
+
+`founded-again-on-loopback.py`, among the known issues, is expected to fail. `WitnessShareTest` has the cases that are refused.

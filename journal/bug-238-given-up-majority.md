@@ -28,4 +28,4 @@ The cost: such a cluster waits for `resume` once half of those nodes are out, an
 
 A hypervisor that hides a freeze from the guest's uptime also stretches the lease, by at most 3 s of running time.
 
-**Tests.** `LeaseTest`, and `WitnessPollerTest` and `NodeLeaseTest`, which have clocks of their own. `given-up-without-a-witness.py` is expected to fail. The checker has no real time, so no check covers the lease itself.
+**Tests.** `LeaseTest`, and `WitnessPollerTest` and `NodeLeaseTest`, which have clocks of their own. `given-up-without-a-witness.py` is expected to fail. The check `lease.recovery` runs the real lease by a clock of its model's.

@@ -1,11 +1,13 @@
 # B344: a founder on a new machine waits for nodes that were removed
 
-**State: open.** It loses nothing.
-
 **Found by** an independent test. [The fix of B207](earlier-founding.md#the-rest) has caused it. Two of three founders were replaced by joins. The third started on a machine that did not remember its founding, and waited for ever.
 
 **Cause.** The wait counts the nodes of the description, which still listed the two.
 
-**What helps.** Bring the description up to date, as the guide says, or run the command in the node's log.
+An empty folder waited likewise, for nodes that `recover` or `remove` had taken out.
 
-**A fix to try.** Ask the members that the witness's record lists. Nothing has been tried.
+**Fix.** `FoundingMembers` corrects the description. A machine that remembers no founding takes joins and removals from the witness's record. An empty folder knows no witness, so if all nodes that answer are of one founding, it asks one of them who has been removed.
+
+**What is left.** With no witness in reach, the description still counts, and the log gives the cure.
+
+**Test.** `ChangedMembersTest`.

@@ -21,4 +21,4 @@ A hello has 8 more bytes, from version 2. Each start of a node makes every other
 
 **What is left.** See [B237](bug-237-replaced-majority.md). At version 1, only the pause is noticed.
 
-**Tests.** `NodeLeaseTest`, and in `LeaseTest`, `nodesThatWakeWithoutTheShareWaitForItOrForResume` and `aPeerTellsOriginalsWithoutTheShareThatTheyWereReplaced`.
+**Tests.** The checks `lease.unseen-clone` and `lease.seen-clone`, with the planted bugs `peers-vouch-for-a-paused-process` and `reported-start-is-ignored`. `NodeLeaseTest`, and in `LeaseTest`, `nodesThatWakeWithoutTheShareWaitForItOrForResume` and `aPeerTellsOriginalsWithoutTheShareThatTheyWereReplaced`.

@@ -39,7 +39,11 @@ That is the first of [the three limits](../docs/promises.md#three-limits): a wit
 An independent test showed that remainder. "Must serve" was a choice, and it is now reversed: on a machine that remembers no founding, a node waits until more than half of the described nodes confirm its own, unless the description names it. Its log has the command by which an operator vouches for it.
 The cost is that wait, on a new machine, and at every start of a container with no lasting folder but its data. The same test has the scene.
 
-Still left: the whole old machine comes back, or most nodes' old folders do. That is byte for byte a restart of the first cluster, which no second founding has touched. To stop it, every restart would need an operator.
-A node that joined also still goes by its witness, since its description may list only nodes that are gone.
+A node that had joined was exempt at first, since its description may list only nodes that are gone. It now waits too, for [the members that the witness lists](bug-344-founder-waits-for-removed-nodes.md). `ChangedMembersTest` has that.
 
-An independent test showed a further cost, which stays: the wait counts the description's nodes, so a founder whose fellows have been replaced needs the operator, unless its description says so.
+## What cannot be fixed
+
+The whole old machine comes back, or most nodes' old folders do, while no node of the second founding answers. In run A the first cluster stops, and starts again. In run B a second founding with another witness comes between.
+That founding began on empty folders, so it knew of no first witness, and changed nothing that the old nodes can read. To stop B, every restart of all nodes would need an operator, and a power cut would not heal unattended. `--witness none` is that choice.
+
+`earlier-founding-returns-whole.py`, among the known issues, is expected to fail.
