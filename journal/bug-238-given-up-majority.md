@@ -15,9 +15,9 @@
 | Any frame that was heard lately | After a pause, old frames wait in the socket |
 | **A ping on an admitted connection, matched by counting** | Chosen. It needs no new message, and 305d4910 answers it |
 
-**Cost.** If the share and a node that may hold replicas are out together, no node answers until one returns, or `resume` or `witness FOLDER` is run. That includes a restart during the share's outage. While the share is out, each node pings every other once a second.
+**Cost.** If the share and a node that may hold replicas are out together, no node answers until one returns, or `resume` is run. That includes a restart during the share's outage. While the share is out, each node pings every other once a second.
 
-**Without a witness** there were no leases at first, so any given-up majority of a shard served on. Now a lease there takes a round trip with half of the other nodes that may hold replicas, and after a pause with all. So given-up nodes stop if they were frozen, or are at most half of the cluster.
+**Without a witness** there were no leases at first, so any given-up majority of a shard served on. Now a lease there takes a round trip with a majority of the nodes that may hold replicas, and after a pause with all. So given-up nodes stop if they were frozen, or are at most half of the cluster.
 The cost: such a cluster waits for `resume` once half of those nodes are out, and so does a node that is paused for 3 s while another is out.
 
 **What cannot be fixed.** In each pair, the given-up nodes get the same bytes.

@@ -87,6 +87,8 @@ class LeaseTest {
       assertThat(status.ownerOf(0).state()).isEqualTo(Status.Health.UNAVAILABLE);
       cluster.await("it is not ready", _ -> cluster.log(0).contains("it has no lease"));
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`").doesNotContain("loss");
+      // B382.
+      assertThat(cluster.run("witness", dir.resolve("next")).err()).contains("run resume first");
       assertNeverAnswers(cluster.connect(0), "k");
 
       assertThat(cluster.run("resume").succeeds().out()).contains("Resumed nodes 0 and 1");

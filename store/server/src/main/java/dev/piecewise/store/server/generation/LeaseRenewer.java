@@ -29,9 +29,11 @@ public final class LeaseRenewer implements AutoCloseable {
    * The other nodes.
    *
    * @param ids those that could survive a recovery
+   * @param isOneOfThem whether this node could too
    * @param roundTrip completes once that peer has answered as one of this node's generation
    */
-  public record Peers(List<Integer> ids, IntFunction<CompletableFuture<Void>> roundTrip) {}
+  public record Peers(
+      List<Integer> ids, boolean isOneOfThem, IntFunction<CompletableFuture<Void>> roundTrip) {}
 
   private final NodeLease lease;
   private final WitnessPoller poller;
@@ -148,7 +150,9 @@ public final class LeaseRenewer implements AutoCloseable {
 
   private void askPeers(Peers peers, long beganMillis) {
     List<Integer> ids = peers.ids();
-    lease.onPeersAsked(ids, !poller.location().equals(Witness.NONE), beganMillis);
+    var majority = peers.isOneOfThem() ? NodeLease.Quorum.HALF : NodeLease.Quorum.MOST;
+    lease.onPeersAsked(
+        ids, poller.location().equals(Witness.NONE) ? majority : NodeLease.Quorum.ALL, beganMillis);
     awaitAll(
         ids.stream()
             .map(

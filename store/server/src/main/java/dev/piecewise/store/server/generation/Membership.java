@@ -39,13 +39,12 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
     return addressOf(self).isPresent() && !isAtHome();
   }
 
-  /** The other nodes that may hold replicas. A description may lack some, so it is not asked. */
-  List<Integer> otherHolders() {
+  /** The nodes that may hold replicas. A description may lack some, so it is not asked. */
+  List<Integer> holders() {
     return topology.members().stream()
         .filter(member -> member.role() != ClusterMember.Role.REMOVED)
         .filter(member -> member.role() != ClusterMember.Role.COORDINATOR_ONLY)
         .map(ClusterMember::id)
-        .filter(node -> node != self)
         .toList();
   }
 

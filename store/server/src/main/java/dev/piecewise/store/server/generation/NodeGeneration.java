@@ -7,6 +7,7 @@ import dev.piecewise.store.server.generation.GenerationState.Stores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -116,6 +117,7 @@ public final class NodeGeneration implements Admission {
       return Optional.empty();
     }
     long epoch = known.epoch();
+    List<Integer> holders = known.holders();
     IntFunction<CompletableFuture<Void>> unlessAhead =
         peer ->
             peerEpochs.getOrDefault(peer, 0L) <= epoch
@@ -123,7 +125,8 @@ public final class NodeGeneration implements Admission {
                 : CompletableFuture.failedFuture(new IOException("it knows later members"));
     return Optional.of(
         new LeaseRenewer.Peers(
-            known.otherHolders(),
+            holders.stream().filter(node -> node != known.self()).toList(),
+            holders.contains(known.self()),
             peer -> roundTrip.apply(peer).thenCompose(_ -> unlessAhead.apply(peer))));
   }
 

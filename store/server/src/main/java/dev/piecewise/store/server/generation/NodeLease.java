@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * have given the node up. There are two proofs of that: a recovery writes its generation to the
  * witness, and its survivors then refuse the other nodes. So the node either reads the witness, or
  * has a round trip with every peer that could be a survivor. A cluster without a witness must
- * outlive the loss of nodes too, so there half of the peers are enough.
+ * outlive the loss of nodes too, so there a majority is enough.
  *
  * <p>Only a process that its {@link ProcessFence} leaves clear holds the lease.
  *
@@ -30,6 +30,14 @@ public final class NodeLease {
   private static final long SLOW_READ_MILLIS = VALIDITY_MILLIS / 3;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  /** How many of its peers must answer. */
+  public enum Quorum {
+    ALL,
+    /** For a node that may hold replicas, and so makes a majority with them. */
+    HALF,
+    MOST
+  }
+
   private final LongSupplier uptimeMillis;
   private final ProcessFence fence;
 
@@ -40,7 +48,7 @@ public final class NodeLease {
   private final Set<Integer> excused = new TreeSet<>();
 
   private List<Integer> peers = List.of();
-  private boolean hasWitness = true;
+  private Quorum quorum = Quorum.ALL;
 
   /** When the peers were last asked. */
   private long askedMillis = NEVER;
@@ -107,9 +115,9 @@ public final class NodeLease {
   }
 
   /** These are all the peers that could survive a recovery. */
-  public synchronized void onPeersAsked(List<Integer> all, boolean isWitnessed, long beganMillis) {
+  public synchronized void onPeersAsked(List<Integer> all, Quorum needed, long beganMillis) {
     peers = List.copyOf(all);
-    hasWitness = isWitnessed;
+    quorum = needed;
     askedMillis = beganMillis;
     renewByPeers();
   }
@@ -123,8 +131,13 @@ public final class NodeLease {
   private synchronized void renewByPeers() {
     List<Long> latestFirst =
         needed().map(this::answeredAt).sorted(Comparator.reverseOrder()).toList();
-    int enough = hasWitness ? latestFirst.size() : Math.ceilDiv(latestFirst.size(), 2);
-    if (!hasWitness) {
+    int enough =
+        switch (quorum) {
+          case ALL -> latestFirst.size();
+          case HALF -> Math.ceilDiv(latestFirst.size(), 2);
+          case MOST -> latestFirst.size() / 2 + 1;
+        };
+    if (quorum != Quorum.ALL) {
       // No clone counts there without an operator, so only a recovery can have been missed.
       fence.onConfirmed(latestFirst.stream().reduce(askedMillis, Math::min));
     }

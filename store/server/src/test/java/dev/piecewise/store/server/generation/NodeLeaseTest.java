@@ -3,6 +3,7 @@ package dev.piecewise.store.server.generation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.server.generation.NodeLease.Quorum;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,10 +27,10 @@ class NodeLeaseTest {
     long slowRead = fence.tick();
     nowMillis += NodeLease.VALIDITY.toMillis();
     assertActs(false);
-    hear(true, PEERS);
+    hear(Quorum.ALL, PEERS);
     assertActs(false);
     lease.onWitnessRead(slowRead);
-    hear(true, PEERS);
+    hear(Quorum.ALL, PEERS);
     assertActs(false);
     assertThat(lease.awaitsProof()).isTrue();
 
@@ -44,7 +45,7 @@ class NodeLeaseTest {
     long slowRead = nowMillis++;
     fence.onStartReported(6);
     lease.onWitnessRead(slowRead);
-    hear(true, PEERS);
+    hear(Quorum.ALL, PEERS);
     lease.resume();
     assertActs(false);
 
@@ -56,7 +57,7 @@ class NodeLeaseTest {
   @Test
   void resumeEndsADoubtButNotAReplacement() {
     nowMillis += NodeLease.VALIDITY.toMillis();
-    hear(true, PEERS);
+    hear(Quorum.ALL, PEERS);
     lease.resume();
     assertActs(true);
 
@@ -72,18 +73,30 @@ class NodeLeaseTest {
   void withoutAWitnessALeaseTakesHalfOfThePeersAndAfterAPauseAll() {
     for (int second = 0; second < 3; second++) {
       nowMillis += 1_000;
-      hear(false, List.of(1));
+      hear(Quorum.HALF, List.of(1));
     }
     assertThat(lease.isHeld()).isFalse();
     assertThat(lease.awaited()).containsExactly(2, 3, 4);
-    hear(false, List.of(1, 2));
+    hear(Quorum.HALF, List.of(1, 2));
     assertActs(true);
 
     nowMillis += NodeLease.VALIDITY.toMillis();
-    hear(false, List.of(1, 2, 3));
+    hear(Quorum.HALF, List.of(1, 2, 3));
     assertActs(false);
-    hear(false, PEERS);
+    hear(Quorum.HALF, PEERS);
     assertActs(true);
+  }
+
+  /** B381. */
+  @Test
+  void aNodeThatHoldsNoReplicasNeedsMoreThanHalf() {
+    for (int second = 0; second < 3; second++) {
+      nowMillis += 1_000;
+      hear(Quorum.MOST, List.of(1, 2));
+    }
+    assertThat(lease.isHeld()).isFalse();
+    hear(Quorum.MOST, List.of(1, 2, 3));
+    assertThat(lease.isHeld()).isTrue();
   }
 
   /** B373. */
@@ -101,14 +114,14 @@ class NodeLeaseTest {
     for (int read = 0; read < 2; read++) {
       long began = fence.tick();
       nowMillis += 2_000;
-      hear(true, List.of(1, 2, 3));
+      hear(Quorum.ALL, List.of(1, 2, 3));
       lease.onWitnessRead(began);
     }
   }
 
-  private void hear(boolean hasWitness, List<Integer> answering) {
+  private void hear(Quorum quorum, List<Integer> answering) {
     long asked = fence.tick();
-    lease.onPeersAsked(PEERS, hasWitness, asked);
+    lease.onPeersAsked(PEERS, quorum, asked);
     answering.forEach(peer -> lease.onPeerAnswered(peer, asked));
   }
 

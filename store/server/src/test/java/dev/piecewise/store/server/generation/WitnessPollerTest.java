@@ -68,6 +68,7 @@ class WitnessPollerTest {
     var peers =
         new LeaseRenewer.Peers(
             List.of(1, 2),
+            true,
             peer ->
                 silent.contains(peer)
                     ? new CompletableFuture<>()

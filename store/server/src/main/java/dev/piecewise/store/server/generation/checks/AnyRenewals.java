@@ -114,7 +114,7 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
 
   private void askPeer() {
     long askedMillis = lease.fence().tick();
-    lease.onPeersAsked(List.of(1), true, askedMillis);
+    lease.onPeersAsked(List.of(1), NodeLease.Quorum.ALL, askedMillis);
     if (rival != Rival.RECOVERY || !hasRivalWaited(0)) {
       ofPeer = new Answer(askedMillis, rival == Rival.SEEN_CLONE && hasRivalWaited(SECOND));
     }
