@@ -477,14 +477,21 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (!awaitsEndOfPipeline()) {
       requestBacklog.takeCalls(this::dueMillis).ifPresent(connection);
     }
-    if (owesRoom && channel.isWritable()) {
-      owesRoom = false;
-      connection.accept(new SocketProtocol.Room());
-    }
+    giveRoom();
     channel.config().setAutoRead(wantsInput());
     reportMemory();
     if (!answeringItself && channel.isWritable()) {
       takeOwnTurn();
+    }
+  }
+
+  /** A library that was closed for the memory of its replies would send its writes again. */
+  private void giveRoom() {
+    if (owesRoom
+        && channel.isWritable()
+        && !(unsentBytes > 0 && library.mayResendUnseen() && shared.clients().isCrowded())) {
+      owesRoom = false;
+      connection.accept(new SocketProtocol.Room());
     }
   }
 
@@ -658,6 +665,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 tookReplies = true;
                 stalledSeconds = 0;
                 reportMemory();
+                giveRoom();
               })
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }

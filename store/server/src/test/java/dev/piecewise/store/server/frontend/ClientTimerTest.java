@@ -2,9 +2,16 @@ package dev.piecewise.store.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.coordinator.ClientShare;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +142,39 @@ class ClientTimerTest {
     client.pass(1_400);
 
     assertThat(client.replies).hasSize(5).startsWith(":1");
+  }
+
+  /** B380. A few dozen clients that each held 32 MiB would be closed, and send all again. */
+  @Test
+  void onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies() {
+    open("CLIENT SETINFO LIB-NAME redis-py");
+    var unsent = new ArrayDeque<ChannelPromise>();
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object out, ChannelPromise promise) {
+                unsent.add(promise);
+                var _ = context.write(out);
+              }
+            });
+    var value = new OpResult.Value(Optional.of(Bytes.of("v".repeat(100_000))));
+    client.sendBytes("GET a\r\n".repeat(400));
+    while (!client.open.isEmpty()) {
+      client.answer(client.open.getFirst(), new CommandResult.Committed(List.of(value)));
+    }
+    assertThat(client.replies.size()).as("about an eighth of 64 MiB").isLessThan(100);
+
+    while (!unsent.isEmpty()) {
+      var _ = unsent.remove().setSuccess();
+      client.pass(10);
+      while (!client.open.isEmpty()) {
+        client.answer(client.open.getFirst(), new CommandResult.Committed(List.of(value)));
+      }
+    }
+    assertThat(client.replies.size()).isEqualTo(400);
   }
 
   private void open(String opening) {
