@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class ClientRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
 
-  private int maxClients;
+  private final int maxClients;
   private final long budgetBytes;
   private final Monitor monitor;
   private final AccessControl accessControl;
@@ -38,6 +38,7 @@ final class ClientRegistry {
 
   private long leavingBytes;
   private volatile long totalBytes;
+  private boolean isStopping;
   private long admitted;
   private long rejected;
   private long evicted;
@@ -67,9 +68,9 @@ final class ClientRegistry {
     return monitor;
   }
 
-  /** The new client's session, with an id from 1 up, or null if there are too many. */
+  /** The new client's session, with an id from 1 up, or null if the node is full or stopping. */
   synchronized ClientSession admit(Channel client) {
-    if (holdings.size() >= maxClients) {
+    if (isStopping || holdings.size() >= maxClients) {
       rejected++;
       return null;
     }
@@ -80,7 +81,11 @@ final class ClientRegistry {
   }
 
   synchronized void stopAdmitting() {
-    maxClients = 0;
+    isStopping = true;
+  }
+
+  synchronized boolean isStopping() {
+    return isStopping;
   }
 
   /** Those with these ids, or all if none is given, oldest first. */

@@ -171,10 +171,14 @@ public final class RespServer implements AutoCloseable {
         .forEach(ChannelFuture::awaitUninterruptibly);
   }
 
-  private void welcome(Channel client) {
+  void welcome(Channel client) {
     ClientSession clientSession = clientRegistry.admit(client);
     if (clientSession == null) {
-      overflow(client);
+      if (clientRegistry.isStopping()) {
+        var _ = client.close();
+      } else {
+        overflow(client);
+      }
       return;
     }
     Ref<Store.Request> coordinator = coordinatorFor(client, clientSession.id());

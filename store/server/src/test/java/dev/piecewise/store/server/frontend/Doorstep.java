@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.SerialStore;
 import dev.piecewise.store.server.acl.AccessControl;
 import dev.piecewise.store.server.monitor.Monitor;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -130,6 +131,11 @@ final class Doorstep implements AutoCloseable {
 
   CompletableFuture<List<OrderlyClose.Outcome>> drain() {
     return door.drain();
+  }
+
+  /** As if the listener had accepted it a moment ago. */
+  void welcome(Channel client) {
+    door.welcome(client);
   }
 
   EventLoop thread() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.store.contracts.store.Command;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.store.model.SerialStore;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -137,6 +138,19 @@ class OrderlyCloseTest {
     client.sendBytes(("MSETNX a " + "v".repeat(40) + "\r\n").repeat(commands));
     while (!client.open.isEmpty()) {
       commit();
+    }
+  }
+
+  /** B383. */
+  @Test
+  void oneThatIsAcceptedAsTheStopBeginsIsClosedWithoutAWord(@TempDir Path folder) throws Exception {
+    try (var door = new Doorstep(folder, 2, 64 << 20)) {
+      door.drain().get();
+      var late = new EmbeddedChannel();
+      door.welcome(late);
+
+      assertThat(late.isOpen()).isFalse();
+      assertThat(late.outboundMessages()).isEmpty();
     }
   }
 
