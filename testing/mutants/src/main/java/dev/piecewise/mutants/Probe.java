@@ -4,16 +4,13 @@ package dev.piecewise.mutants;
 public final class Probe {
   static final String NEWS = "The mutated instruction has run.";
 
-  /** A race only repeats the news. */
-  private static boolean told;
+  // A flag would be static state, with which no check passes.
+  static {
+    System.err.println(NEWS);
+  }
 
   private Probe() {}
 
-  /** A mutant calls this just before its changed instruction. */
-  public static void hit() {
-    if (!told) {
-      told = true;
-      System.err.println(NEWS);
-    }
-  }
+  /** A mutant calls this just before its changed instruction, and so initializes this class. */
+  public static void hit() {}
 }
