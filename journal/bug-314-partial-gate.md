@@ -27,6 +27,7 @@ If one fails, its check gets up to twelve even shares of the time, and is `incon
 | Clean, from nothing | | pass |
 | Clean, another seed | 51 of 51 | pass |
 | `decision-goes-out-backwards` and `every-append-is-answered-at-once`, which are harmless | 211 of 213; the other two goals were found again | pass |
+| `decision-goes-out-twice`, which is harmless, and a rare mark taken out | 220 of 222 | `inconclusive`, in just the two checks that had reached that mark |
 
 **Cost.** Writing and following the runs takes 15 to 24 s of the gate's 430 s of CPU, and they take 43 MB. An edit that breaks the runs of many rare goals is `inconclusive` until a longer check has found new ones.
 A hang that begins in the last 10 s or so is `inconclusive`, since its replay cannot end in time.
