@@ -138,8 +138,8 @@ public final class NodeLease {
           case MOST -> latestFirst.size() / 2 + 1;
         };
     if (quorum != Quorum.ALL) {
-      // No clone counts there without an operator, so only a recovery can have been missed.
-      fence.onConfirmed(latestFirst.stream().reduce(askedMillis, Math::min));
+      // With no witness, the peers know all that can be known. Their hellos have come first.
+      fence.onCaughtUp(latestFirst.stream().reduce(askedMillis, Math::min));
     }
     steadyMillis =
         Math.max(steadyMillis, latestFirst.stream().limit(enough).reduce(askedMillis, Math::min));

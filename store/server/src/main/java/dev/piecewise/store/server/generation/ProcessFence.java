@@ -135,24 +135,28 @@ public final class ProcessFence {
     }
   }
 
-  /** The node knows of every start and recovery from before that moment. */
+  /** The witness has shown every start and recovery from before that moment. */
   synchronized void onConfirmed(long asOfMillis) {
     if (!isReplaced) {
       hasMissedAStart = false;
     }
-    if (asOfMillis >= wokeMillis) {
-      wasPaused = false;
-    }
+    onCaughtUp(asOfMillis);
     if (asOfMillis >= reportedMillis) {
       settledSerial = reportedSerial;
       compareStarts();
     }
   }
 
+  /** Ends the doubt about a pause before that moment. A peer's report stands. */
+  synchronized void onCaughtUp(long asOfMillis) {
+    if (asOfMillis >= wokeMillis) {
+      wasPaused = false;
+    }
+  }
+
   /** An operator has chosen this process. That is no answer to a later start. */
   synchronized void vouchFor() {
-    var _ = tick();
-    wasPaused = false;
+    onCaughtUp(tick());
   }
 
   private void compareStarts() {

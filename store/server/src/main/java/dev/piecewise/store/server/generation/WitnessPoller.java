@@ -1,6 +1,7 @@
 package dev.piecewise.store.server.generation;
 
 import dev.piecewise.store.contracts.placement.ClusterMember;
+import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
@@ -112,8 +113,21 @@ public final class WitnessPoller {
                   onMark.accept(
                       new DiskMark(member.id(), PeerStarts.REMOVED, 0, 0), name.generation()));
     }
-    var now = new Sighting(name, opens, record.flatMap(it -> it.successorOf(witness)));
+    var now = new Sighting(name, opens, record.flatMap(it -> successorIn(it, witness)));
     sightings.put(witness, now);
     return now;
+  }
+
+  /** A witness that was left for none says no more than any other former one. */
+  private static Optional<String> successorIn(WitnessRecord record, String witness) {
+    return record
+        .successorOf(witness)
+        .or(
+            () ->
+                record
+                    .topology()
+                    .settings()
+                    .map(ClusterSettings::witness)
+                    .filter(Witness.NONE::equals));
   }
 }

@@ -99,6 +99,14 @@ class NodeLeaseTest {
     assertThat(lease.isHeld()).isTrue();
   }
 
+  /** B386. */
+  @Test
+  void withoutAWitnessPeersDoNotRefuteAPeersReport() {
+    fence.onStartReported(6);
+    hear(Quorum.HALF, PEERS);
+    assertActs(false);
+  }
+
   /** B373. */
   @Test
   void aSlowWitnessNeitherHidesTheWaitNorUndoesResume() {

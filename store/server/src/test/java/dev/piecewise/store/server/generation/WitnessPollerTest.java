@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ClusterSettings;
 import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.server.node.RecordingPlan;
 import dev.piecewise.store.server.witness.WitnessAccess;
@@ -102,7 +103,7 @@ class WitnessPollerTest {
   @Test
   void aNodeThatKnowsOnlyAFormerWitnessReadsItsSuccessor() throws Exception {
     try (var renewer = renewer(uptime::get)) {
-      nameASuccessor();
+      nameASuccessor("next");
       new WitnessFolder(data.resolve("next"), FOUNDING).claimForRecovery(GENERATION);
       pause();
 
@@ -114,7 +115,16 @@ class WitnessPollerTest {
 
   @Test
   void aFormerWitnessGivesNoLease() throws Exception {
-    nameASuccessor();
+    nameASuccessor("next");
+    try (var _ = renewer(uptime::get)) {
+      assertThat(lease.isHeld()).isFalse();
+    }
+  }
+
+  /** B386. */
+  @Test
+  void norDoesOneThatWasLeftForNone() throws Exception {
+    nameASuccessor(Witness.NONE);
     try (var _ = renewer(uptime::get)) {
       assertThat(lease.isHeld()).isFalse();
     }
@@ -213,8 +223,8 @@ class WitnessPollerTest {
     }
   }
 
-  private void nameASuccessor() throws IOException {
-    var settings = new ClusterSettings(1, "next", List.of("witness"));
+  private void nameASuccessor(String successor) throws IOException {
+    var settings = new ClusterSettings(1, successor, List.of("witness"));
     var moved = new Topology(1, List.of(), List.of(), Optional.of(settings), Optional.empty());
     witness.write(0, 1, Bytes.wrap(CODEC.encode(new WitnessRecord(1, moved, List.of()))));
   }
