@@ -18,6 +18,7 @@ import dev.piecewise.machine.Spontaneous;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The shortcuts of deep search: copies that are picked in hindsight, and a single explanation. */
@@ -120,10 +121,19 @@ class DeepSearchTest {
     }
   }
 
+  /** Some 33 seeds of 40 find it, so one seed would say little about a changed scheduler. */
   @Test
   void anOldAnswerComesJustWhenANewOneIsAwaited() {
     Search few = Search.deep(Bounds.standard().duplicates(1_000), 60, 900, Search.Strategy.PCT);
-    violationOf(between(Pollster::new, Parrot::new).faults(Faults.lossy()).search(few), OPTIONS);
+    Check check = between(Pollster::new, Parrot::new).faults(Faults.lossy()).search(few);
+    List<Options> finders =
+        LongStream.rangeClosed(1, 40)
+            .mapToObj(OPTIONS::seed)
+            .filter(it -> new Checker(check, it).runUnconfirmed().verdict() == Verdict.VIOLATED)
+            .toList();
+
+    assertThat(finders).hasSizeGreaterThanOrEqualTo(27);
+    violationOf(check, finders.getFirst());
   }
 
   /** What a staged search reports, and how often each message was taken in it. */
