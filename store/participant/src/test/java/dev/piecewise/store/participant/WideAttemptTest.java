@@ -28,6 +28,7 @@ class WideAttemptTest {
   private static final int SHARDS = 96;
   private static final int QUESTIONS = SHARDS * (SHARDS - 1);
 
+  private final List<Shard.Decide> decisions = new ArrayList<>();
   private SimulatedStore store;
   private Simulation simulation;
   private List<Subtransaction> parts;
@@ -40,6 +41,12 @@ class WideAttemptTest {
     store =
         new SimulatedStore(shards, Map.of(), ParticipantSettings.production(Duration.ofHours(1)));
     simulation = store.simulation;
+    simulation.onlooker =
+        (_, message) -> {
+          if (message instanceof Shard.Decide decision) {
+            decisions.add(decision);
+          }
+        };
     parts =
         store.cut(
             Optional.empty(),
@@ -81,16 +88,15 @@ class WideAttemptTest {
               .isPresent();
       ops.add(new Op.Add(part.ops().getFirst().key(), isFirst ? -1 : 1, 0));
     }
-    simulation.onlooker =
-        (_, message) -> assertThat(message instanceof Shard.Decide it && it.commit()).isFalse();
     prepare(attempt, store.cut(Optional.empty(), ops));
     simulation.runFor(Duration.ofSeconds(1));
-    assertThat(simulation.sent(Shard.Decide.class)).isEqualTo(3 * (SHARDS - 1));
+    assertThat(decisions).hasSize(3 * (SHARDS - 1)).noneMatch(Shard.Decide::commit);
   }
 
   /** A part that had not been told would ask in the end. Each question goes to three replicas. */
   private void assertResolvedOnce(int attempts) {
     assertThat(simulation.marked("resolved to commit")).isEqualTo(attempts);
+    assertThat(decisions).hasSize(attempts * 3 * (parts.size() - 1)).allMatch(Shard.Decide::commit);
     simulation.runFor(Duration.ofSeconds(4));
     assertThat(simulation.sent(PeerShard.QueryVote.class))
         .isEqualTo(attempts * 3L * (parts.size() - 1));

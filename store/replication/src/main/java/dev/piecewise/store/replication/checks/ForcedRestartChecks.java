@@ -72,7 +72,7 @@ final class ForcedRestartChecks {
                 ForcedRestartChecks::haveAllForgotten,
                 Search.deep(BOUNDS, 50_000, 200),
                 4);
-    return Check.named("replication.forced-restart.salvage")
+    return safeUntilForced("replication.forced-restart.salvage")
         .of(RaftPieces.real(RaftScenario.NAME, MEMBERS).and(clients(Occasion.LOST_TABLES)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK))
         .reaches("a client skips a gap", view -> view.only(Clients.class).hasSkippedAGap)
@@ -129,8 +129,15 @@ final class ForcedRestartChecks {
             MEMBERS.stream().map(node -> Log.CLIENT.at(node, RaftScenario.NAME)).toList());
   }
 
+  private static Check safeUntilForced(String name) {
+    return RaftInvariants.addTo(
+        Check.named(name),
+        view ->
+            view.only(Clients.class).hasForced ? List.of() : List.of(RaftStates.replicas(view)));
+  }
+
   private static Check check(String name, Occasion occasion) {
-    return Check.named(name)
+    return safeUntilForced(name)
         .of(RaftPieces.real(RaftScenario.NAME, MEMBERS).and(clients(occasion)))
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.EMPTY_DISK, Crash.FOR_GOOD))
         .damageOnlyWhen("no recovery has begun", it -> !it.only(Clients.class).hasForced)
