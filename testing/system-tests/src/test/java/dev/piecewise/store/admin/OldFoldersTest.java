@@ -186,7 +186,7 @@ class OldFoldersTest {
         .toList();
   }
 
-  /** The restart reads what this build has written on top of the old rows. */
+  /** The restarts read what this build has written on top of the old rows, at each version. */
   private void upgrade(String release, String scene) throws Exception {
     OldFolder told = unpack(release, scene);
     try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
@@ -200,14 +200,21 @@ class OldFoldersTest {
         assertThat(audit(client, told)).isEqualTo(outcomes);
       }
 
+      assertThat(auditAfterAPowerCut(cluster, told)).isEqualTo(outcomes);
+
       assertThat(cluster.status().version().cluster()).isEqualTo(1);
       cluster.run("upgrade").succeeds();
-      cluster.killAll();
-      cluster.run("up").succeeds();
-      awaitSettled(cluster, told);
-      try (Client client = cluster.connect(0)) {
-        assertThat(audit(client, told)).isEqualTo(outcomes);
-      }
+      assertThat(auditAfterAPowerCut(cluster, told)).isEqualTo(outcomes);
+    }
+  }
+
+  private static Map<String, String> auditAfterAPowerCut(TestCluster cluster, OldFolder told)
+      throws Exception {
+    cluster.killAll();
+    cluster.run("up").succeeds();
+    awaitSettled(cluster, told);
+    try (Client client = cluster.connect(0)) {
+      return audit(client, told);
     }
   }
 

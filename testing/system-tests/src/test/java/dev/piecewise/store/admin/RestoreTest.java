@@ -177,6 +177,7 @@ class RestoreTest {
     }
     putBackWitness(cluster, "before");
     IntStream.range(0, 6).forEach(cluster::start);
+    assertRefuses(cluster, "MGET", ON_SHARD_0, ON_SHARD_1);
     // The other disks are well ahead of that witness.
     cluster.run("resume").succeeds();
 
