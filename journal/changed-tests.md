@@ -33,17 +33,28 @@ The sections after it are the record of those reviews, and each describes the te
 | The checks that nothing waits for a timer left the default plan | **Stands**, and was accepted | The tests still run them |
 | The shard's model lets a read go before an untold vote, and lets a shard answer `Forgotten` about any vote across shards that shows a value, or that is thinned | **Stands** | A model that knows the size at which a vote is abridged. For thinned stamps the old rule is false |
 | Only replication's own checks hold anything back from an understudy | **Stands** | One check of the whole store with `RaftPieces.GATHERING`, which must reach "understudy answered first" |
-| `replication.forced-restart*` lack replication's invariants before the restart | **Stands** | Demand `RaftInvariants` until the restart is forced |
+| `replication.forced-restart*` lacked replication's invariants before the restart | Restored | All three demand `RaftInvariants` until the restart is forced |
 | No present check is known to find `reply-of-an-earlier-term` | **Stands** | A long search: the deleted check needed 758 s. Its schedule guards it |
 | `conform` takes log positions off the messages | **Stands** | Judge them in recordings. `store.log-positions` judges them in the checker |
 | The patches `old-disks-take-a-shard-back`, `sole-member-counts-an-old-support` and `old-disk-counts-at-once` each take out more than one rule | **Stands** | A run for each in which its first rule is the only defence. `store.former-replicas.moved-back` guards the floor |
 | `ShardReconciliationTest` no longer shows orphans in a shard that went back and was never forced | **Stands** | A case in which the witness goes back too, and no other shard depends on what was lost |
 | `LostCoordinatorTest` resends in its first round | **Stands** | A cold cluster that always commits within the limit of 2 s. Then remove the resend |
 | `participant.split.crashing` has an instant fetcher, so the plan does not count it | **Stands** | Real fetchers, which multiply its states |
-| `BacklogTest` has instant fetchers, **and fails with real ones** | **Stands** | [A cheaper first contact](plan-runs-the-nodes-protocol.md) between shards |
+| `BacklogTest` had instant fetchers, and failed with real ones | Restored | It has real ones, since [B300](bug-300-a-backlog-does-not-drain.md) |
 | The ledger sends only dated ids | **Stands** | Let some transfers have undated ids. The audit's history and `OldFoldersTest` send both kinds |
 | The participant's exhaustive races of a claim use only a dated id | **Stands** | A twin with an undated id and `UNTIL`. Random runs and `coordinator.refines.undated-id` have that case |
-| No test has the scene of B16 with a witness that went back too | **Stands** | Add that case to `aLateNodeDoesNotBringBackTheTopologyThatWasGivenUp` |
+| No test has the scene of B16 with a witness that went back too | **Stands, and such a test fails** | In one run, the late node's topology was taken and the moved shard stopped. It is the case that [B16](bug-16-abandoned-history.md) calls undecidable, and it lies within the first limit of the promises. The test was not committed |
+| `LostCoordinatorTest` and `DuplicateIdTest` have six cores, since they failed on three | **Stands** | A cluster that starts cold under load and answers in time on three |
+| In `RestoreTest`, a shard whose disks and witness went back leads while the other shard is paused | **Stands**, and was accepted | Nothing can restore it while B204 demands that the same bytes serve |
+| `RestoreTest` no longer pins that `recover` names a later child | No subject | Such a shard may not split, which the test demands |
+| `OverloadTest` demands early refusal only of clients that resend | **Stands** | Shedding that can tell such a client from a bulk loader, which another case forbids to refuse |
+| `DeadlinesTest` lets the write behind a crowd be refused once | **Stands** | A queue that lets that write pass the crowd within the limit of 1.5 s |
+| `group-of-three-goes-on` demands no objection, and small checks get up to 600 more runs for a missed goal | **Stands**, and was accepted | A search that reaches those goals reliably. No invariant lost a run |
+| `HotLeadersTest` has equal loads and a wider bound | **Stands** | The old bound was wrong. A case with unequal loads is wanted |
+| `StalledRepairsTest` looks at one status, not two | **Stands** | A status that does not show a hand-over as an outage, if that was the cause |
+| No test had a replaced process with the default `--demote-after` | Mended | `DuplicateIdTest.norDoesItMakeAQuorumWithADemotedMember`, which has no load |
+| `ScaleChecks` excused a whole shard | Mended | It excuses only the debits behind a reservation |
+| The faults on 48 machines end by reviving a stopped shard | **Stands** | A run on those machines without that step |
 | `aRecoveryIsRememberedAfterAnyNumberOfRestarts` no longer shows that the timeline decides anything | No subject | Generations decide |
 | `norMayAMonitorDraw` expects `inconclusive`, not a violation, and three expected messages name less | **Stands** | A draw that happens once in a JVM has no trace that replays. The verdict still fails a test or a plan |
 | `PlantedBugsTest`, the heaviest case of `HostileClientsTest`, `participant.split.held-vote` and the other checks on request are not in the default suite | **Stands** | They take too long for it. `./piecewise test --long` runs them |
@@ -1033,4 +1044,44 @@ It also saw `decline-overlooks-a-told-credit` found with five seeds of five, and
 | `ShardModel`, `PlacementModel` | A range scan awaits only the attempts that name its prefix. The directory may refuse a fenced change | B288, and the order of changes to users |
 | `ScaleChecks` | "Nobody waits for nothing" excuses only the debits behind a reservation | It excused the whole shard |
 | `SecondJvmTest`, `StorePlanTest`, `StarvationDetectorTest`, `BlockedKeyTest` | Their set-up follows the code | The assertions are the same |
-| `NodeMessagesTest` | The two `DiskInDoubt` messages join those that no healthy node sends | **No check delivers them to a real replica.** Monitors of placement see them sent, and `StaleRecordTest` covers real processes. A check is still wanted |
+
+# The changes since 305d4910
+
+An independent review read the changes to existing tests, checks, models, planted bugs and the runner. Its own additions have had no review.
+
+## Weaker, and put back
+
+| What was lost | Now |
+|---|---|
+| `WideAttemptTest` had demanded that all 96 parts commit. It came to demand that one does, and that the rest stop asking, so telling them to abort would have passed | Every other part must be told to commit. The wait before the first question is rightly 750 ms, not 2 s: one part asks, and at most eight may before 2 s |
+| `OldFoldersTest` ran `upgrade` before its only restart, so these scenes no longer read what this build writes at version 1 | It restarts and audits at both versions |
+| Two cases of `RestoreTest` ran `resume` before their first read, so mixed disks were not watched unattended | They must refuse before `resume` too. `resume` itself hides nothing: it takes one guard away, and the older one must still refuse |
+| `NodeMessagesTest` exempted `DiskInDoubt`, and `OldDiskMonitor` excuses a replica that was told of it, though nothing showed that a replica obeys | The exemption is gone. `StaleRecordChecks` and `DiskInDoubtTest` have real replicas |
+
+## Weaker, and it stands
+
+| Change | Judgement |
+|---|---|
+| Six cores for `LostCoordinatorTest` and `DuplicateIdTest` | **Weaker, and against the rule:** two fault tests failed, and their conditions were eased. No assertion on answers changed, but they no longer notice a slow cold start. On three cores they would fail now and then, so the review left it. Nobody has shown that `DuplicateIdTest`'s failure is no regression |
+| `WitnessTest.aRestartOfAllWaits…` stops nodes in order, and `RestoreTest` needs `resume` before its shard leads | Weaker for availability, which the fixes cost. A power cut while the witness is away no longer heals unattended |
+| `WitnessPollerTest.aWitnessThatHangsDoesNotStopService` has no pauses, and 21 s for 60. Two tests run `resume` after a pause | The same. A node that is paused while the witness hangs must now wait (B368), which `LeaseTest` demands. Those `resume`s come before the write and the rollback, so they hide nothing |
+| `BootstrapTest` vouches for the right folder on a new machine, and `PeerNameTest` makes the marker | The same, for set-up. `BootstrapTest` newly demands that the wrong folder waits |
+| `WitnessShareTest` lost the case of the receipts | Weaker for a sole founder on loopback, whose unmounted and undeclared share was refused by its receipt. Stricter for other sole founders |
+| `ioredis.js` demands `-INDOUBT` for `-TRYAGAIN`. `UnseenCopiesTest` replaces `RefusalLookUpsTest` | A library is promised less, and never wrongly. The script newly demands that the id is unknown. **For a socket with no handshake, the demand that a committed `TXN` is never told `-TRYAGAIN` is gone.** That is the rest of B250, and has its script |
+| `ClientAccessTest` lets an ordinary hidden cursor come back 16 places early, and tries none below 27 | Weaker by itself. `CursorCipherTest` demands what matters: a scan gives each key once |
+| `JavaClientTest` accepts `Unknown` for an id that is dated too far off. `DatedIdTest` lost that case | Less is promised, since the denial could be false (B374) |
+| `NodeAgentRules` lets a listing leave out the sole guest of the directory's move | Looser than the code, since it allows that at any time. Only `DirectoryGuestTest` demands silence first. It newly demands the topology's move |
+| `PlacementModel` may refuse any fenced change, and the shard's model may announce a wide attempt's decision | Both are new behaviour. Refinement alone would pass a directory that refused every fenced change |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `KeyIndexTest`, `ReconciliationTest`, `StaleVerdictsTest`, and the other cases of `JavaClientTest` and `ClientAccessTest` | Each demanded a bug, and now demands one exact right result |
+| `ScaleChecks`, `DepartureCheck`, `CheckTests`, and range scans in the shard's model | They demand or try more. The model shares `holdsUp` with the shard, so a mistake there is in both |
+| `StorePlanTest` leaves out the checks of other suites | It never ran them, and their modules do |
+| `StarvationDetector` | Its limits and period are the same. It now counts the time of the test's own JVM and of killed nodes |
+| `ClientTimerTest` opens with two `PING`s | So does Redisson. One `PING` must now not be refused |
+| `RestoreTest` pauses running nodes while it copies the witness, and `DamageTest` moves its obstacles | Races of the set-up. The faults and assertions are the same |
+| `RollingUpgradeTest`, `AbsurdPeerTest`, `BackupAudit`, `SecondJvmTest`, `LauncherTest`, `SecretTest`, `GenerationTest`, `WitnessStoreTest`, `DiskWatchdogTest` and the fixtures | They follow a version, a flag, a signature or a replaced mechanism |
+| Seven patches and three traces | They follow the code. Each trace has its check and its violation as before |
