@@ -1065,8 +1065,9 @@ An independent review read the changes to existing tests, checks, models, plante
 | Six cores for `LostCoordinatorTest` and `DuplicateIdTest` | **Weaker, and against the rule:** two fault tests failed, and their conditions were eased. No assertion on answers changed, but they no longer notice a slow cold start. On three cores they would fail now and then, so the review left it. Nobody has shown that `DuplicateIdTest`'s failure is no regression |
 | `WitnessTest.aRestartOfAllWaits…` stops nodes in order, and `RestoreTest` needs `resume` before its shard leads | Weaker for availability, which the fixes cost. A power cut while the witness is away no longer heals unattended |
 | `WitnessPollerTest.aWitnessThatHangsDoesNotStopService` has no pauses, and 21 s for 60. Two tests run `resume` after a pause | The same. A node that is paused while the witness hangs must now wait (B368), which `LeaseTest` demands. Those `resume`s come before the write and the rollback, so they hide nothing |
+| `DuplicateIdTest.norDoesItMakeAQuorum…` gives the paused replacement a witness, after it failed | As strict for safety, since that comes after the refusals are watched. Its end is weaker for availability, as B368's fix demands |
 | `BootstrapTest` vouches for the right folder on a new machine, and `PeerNameTest` makes the marker | The same, for set-up. `BootstrapTest` newly demands that the wrong folder waits |
-| `WitnessShareTest` lost the case of the receipts | Weaker for a sole founder on loopback, whose unmounted and undeclared share was refused by its receipt. Stricter for other sole founders |
+| `WitnessShareTest` lost the case of the receipts | Weaker for a sole founder on loopback that needs no marker, whose unmounted and undeclared share was refused by its receipt. That is the rest of B206. Stricter for other sole founders |
 | `ioredis.js` demands `-INDOUBT` for `-TRYAGAIN`. `UnseenCopiesTest` replaces `RefusalLookUpsTest` | A library is promised less, and never wrongly. The script newly demands that the id is unknown. **For a socket with no handshake, the demand that a committed `TXN` is never told `-TRYAGAIN` is gone.** That is the rest of B250, and has its script |
 | `ClientAccessTest` lets an ordinary hidden cursor come back 16 places early, and tries none below 27 | Weaker by itself. `CursorCipherTest` demands what matters: a scan gives each key once |
 | `JavaClientTest` accepts `Unknown` for an id that is dated too far off. `DatedIdTest` lost that case | Less is promised, since the denial could be false (B374) |
@@ -1079,9 +1080,10 @@ An independent review read the changes to existing tests, checks, models, plante
 |---|---|
 | `KeyIndexTest`, `ReconciliationTest`, `StaleVerdictsTest`, and the other cases of `JavaClientTest` and `ClientAccessTest` | Each demanded a bug, and now demands one exact right result |
 | `ScaleChecks`, `DepartureCheck`, `CheckTests`, and range scans in the shard's model | They demand or try more. The model shares `holdsUp` with the shard, so a mistake there is in both |
+| `DeepSearchTest.anOldAnswerComes…`, changed by this review | It demands 27 seeds of 40, not the first alone, and 33 find it. By the binomial law, a harmless change of the scheduler fails it 1 time in 100, not 1 in 6. A fall to 60% fails it 8 times in 10, not 4. It takes 34 s |
 | `StorePlanTest` leaves out the checks of other suites | It never ran them, and their modules do |
 | `StarvationDetector` | Its limits and period are the same. It now counts the time of the test's own JVM and of killed nodes |
 | `ClientTimerTest` opens with two `PING`s | So does Redisson. One `PING` must now not be refused |
 | `RestoreTest` pauses running nodes while it copies the witness, and `DamageTest` moves its obstacles | Races of the set-up. The faults and assertions are the same |
-| `RollingUpgradeTest`, `AbsurdPeerTest`, `BackupAudit`, `SecondJvmTest`, `LauncherTest`, `SecretTest`, `GenerationTest`, `WitnessStoreTest`, `DiskWatchdogTest` and the fixtures | They follow a version, a flag, a signature or a replaced mechanism |
+| `RollingUpgradeTest`, `AbsurdPeerTest`, `BackupAudit`, `SecondJvmTest`, `LauncherTest`, `SecretTest`, `GenerationTest`, `WitnessStoreTest`, `DiskWatchdogTest`, `NodeLeaseTest` and the fixtures | They follow a version, a flag, a signature or a replaced mechanism |
 | Seven patches and three traces | They follow the code. Each trace has its check and its violation as before |
