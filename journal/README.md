@@ -353,7 +353,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | Fixed while the reply can arrive |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
-| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open for two such nodes, or the directory |
+| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open for two dead nodes |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
@@ -375,7 +375,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B238 | [A given-up majority served on](bug-238-given-up-majority.md) | Fixed, but for the second limit |
 | B239 | [After `recover`, a backup's cursor was accepted across a gap](bug-239-a-cursor-across-a-gap.md) | Fixed |
 | B240 | [Damage to a sole replica's last block was taken for a torn write](bug-240-a-sole-replicas-last-block.md) | Fixed |
-| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed, unless it names a new witness |
+| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed |
 | B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Open, but a list can be printed again |
 | B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Open; no fix unless commits wait for the share |
 | B244 | [The Java client paid into another cluster](bug-244-java-client-pays-into-another-cluster.md) | Fixed |
@@ -383,8 +383,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B246 | [The Java client stayed `NOAUTH`](bug-246-java-client-stays-noauth.md) | Fixed |
 | B247 | [A long pipeline of redis-py ran three times](bug-247-blocked-write.md) | Fixed |
 | B248 | [The oldest read waited behind later calls](bug-248-oldest-read-waits.md) | Fixed |
-| B249 | [Pipelines outlasted their clients' timers](bug-249-pipeline-outlasts-its-timer.md) | Open under overload |
-| B250 | [A committed `TXN` ended in `TRYAGAIN`](bug-250-tryagain-for-a-committed-txn.md) | Fixed where the node can look |
+| B249 | [Pipelines outlasted their clients' timers](bug-249-pipeline-outlasts-its-timer.md) | Fixed |
+| B250 | [A committed `TXN` ended in `TRYAGAIN`](bug-250-tryagain-for-a-committed-txn.md) | Fixed for libraries with a handshake |
 | B251 | [An orderly stop tore a `MULTI`](bug-251-stop-tears-a-multi.md) | Fixed |
 | B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
 | B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
@@ -418,10 +418,13 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B281 | [`SETRANGE`s within the limits killed small nodes, again at each restart](bug-281-effects-are-not-charged.md) | Fixed |
 | B282 | [Small `MULTI`s with `RENAME`s killed or stalled a node](bug-282-renames-build-values.md) | Fixed |
 | B283 | [One reader of the feed ran small nodes out of memory in turn](bug-283-pages-read-on-a-guess.md) | Fixed |
-| B284, B338 | [Wide transactions keep their keys for long](bug-284-wide-writes-stay-locked.md) | Open |
-| B285, B286 | [One restart during a repair or split stops a shard](electors.md) | Open, with a design |
+| B284, B338 | [Wide transactions kept their keys for long](bug-284-wide-writes-stay-locked.md) | Fixed |
+| B285 | [One restart during a repair stopped shards](bug-285-a-restart-during-a-repair.md) | Fixed |
+| B286 | [One restart during a split stopped the shard](bug-286-a-restart-during-a-split.md) | Fixed |
 | B287 | [A hung disk kept its vote](bug-287-a-hung-disk-keeps-its-vote.md) | Fixed |
 | B288 | [One unavailable shard stopped the range scans of all healthy ones](bug-288-ranges-wait-for-everything.md) | Fixed |
+| B289 | [One held key stalled a healthy shard](bug-289-held-key-stalls-its-shard.md) | Fixed |
+| B290 | [One pipeline got others' writes refused](bug-290-pipeline-fills-the-window.md) | Fixed |
 | B291 | [Polling an emptied range stalled payments on other shards](bug-291-polling-an-emptied-range.md) | Fixed |
 | B292 | [A repeated `MULTI` of `MSETNX`s was refused at every try](bug-292-repeated-msetnx.md) | Fixed |
 | B293 | [The feed was stuck for good at a huge batch](bug-293-a-huge-batch.md) | Fixed |
@@ -431,6 +434,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B297 | [A restore from the kept description](bug-297-restore-with-the-kept-description.md) | Fixed |
 | B298 | [`keys` lost the cluster](bug-298-keys-loses-the-cluster.md) | Fixed |
 | B299 | [A certificate expired silently, and a waiting node ignored renewed files](bug-299-silent-certificate.md) | Fixed |
+| B300 | [Requests go unanswered, and a backlog can feed itself](bug-300-a-backlog-does-not-drain.md) | One cause is fixed |
 | B301 | [A lambda that was held twice was copied as two](bug-301-lambda-held-twice.md) | Fixed |
 | B302 | [`Linearizable` passed stale reads of a register that began as `null`](bug-302-swallowed-by-a-future.md) | Fixed |
 | B303 | [A timed check that failed passed on unchanged code](bug-303-weaker-run-remembered.md) | Fixed |
@@ -444,7 +448,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed |
 | B312 | [`SearchingValidator` failed a correct recording](bug-312-mapping-ignored.md) | Fixed |
 | B313 | [An endless timer crashed `check`, and an iterator got a false report](bug-313-endless-timer-and-iterator.md) | Fixed |
-| B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Open |
+| B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Fixed in part |
 | B315 | [A link hid a missing volume](bug-315-link-into-a-missing-volume.md) | Fixed |
 | B316 | [Descriptions were silently misread](bug-316-misread-descriptions.md) | Fixed |
 | B317 | [The locale changed the cluster's identity](bug-317-locale-changes-the-identity.md) | Fixed |
@@ -474,24 +478,40 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B341 | [A directory without the witness vouched for old disks](bug-341-directory-vouches-alone.md) | Fixed |
 | B342 | [One disk with a stale record stopped every election from disks](bug-342-unplugged-node.md) | Fixed |
 | B343 | [A second orderly stop needed `resume`](bug-343-second-orderly-stop.md) | Fixed |
-| B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Open |
+| B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Fixed |
 | B345 | [An idle cluster refused part of a batch of large values](bug-345-large-values-refused.md) | Fixed |
-| B346 | [A nameless client that opens with PING is taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Open |
-| B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Narrowed |
+| B346 | [A client that opened with PING was taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Fixed |
+| B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Fixed |
 | B348 | [The Java client's read of a free key starved](bug-348-a-free-key-starves.md) | Fixed |
 | B349 | [A pipelined `SETUSER` revived a deleted user](bug-349-pipelined-grant.md) | Fixed |
 | B350 | [`acl` took a name that the locale had garbled](bug-350-garbled-user-name.md) | Fixed |
 | B351 | [After `restore`, the saved users could not be set again](bug-351-saved-users-after-restore.md) | Fixed |
 | B352 | [`recover --witness` took the users of a drill](bug-352-users-of-a-drill.md) | Fixed |
 | B353 | [Five small `MULTI`s in doubt stopped a healthy shard](bug-353-patches-in-doubt-fill-a-shard.md) | Fixed |
-| B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Open |
-| B355 | [A very long Redisson batch runs several times](bug-355-redisson-reads-refusals-slowly.md) | Narrowed |
-| B356 | [A change of users during `recover` can revive a deleted user](bug-356-change-during-recover.md) | Open |
+| B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Fixed |
+| B355 | [A very long Redisson batch ran several times](bug-355-redisson-reads-refusals-slowly.md) | Fixed |
+| B356 | [A change of users during `recover` revived a deleted user](bug-356-change-during-recover.md) | Fixed |
 | B357 to B359, and B363 to B365 | [Faults in the first fix of B311](bug-311-exit-and-static-state.md) | Fixed |
 | B360 and B366 | [Faults in the first fix of B308](bug-308-identity-of-records.md) | Fixed; B366 in part |
 | B361 | [Faults in the first fix of B301](bug-301-lambda-held-twice.md) | Fixed |
 | B362 | [Faults in the first fix of B310](bug-310-replay-passes-a-bug.md) | Fixed |
 | B367 | [Faults in the first fix of B304](bug-304-plan-with-an-unrun-check.md) | Fixed |
-| B368 | [Replaced originals wake while the share is away](bug-368-originals-wake-before-the-share.md) | Open |
+| B368 | [Replaced originals wake while the share is away](bug-368-originals-wake-before-the-share.md) | Fixed |
 | B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
-| B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed, by reasoning |
+| B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed |
+| B371 | [`witness` returned before the new witness could vouch for any disk](bug-371-a-new-witness-without-marks.md) | Fixed |
+| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Fixed |
+| B373 | [A slow share and one stopped node refused everything](bug-373-slow-share-defeats-resume.md) | Fixed |
+| B374 | [The Java client denied a committed id](bug-374-java-client-denies-an-own-id.md) | Fixed |
+| B375 | [`MULTI`s of `COMMAND` stalled a node](bug-375-queued-commands-stall-a-node.md) | Fixed, but not for `INCRBYFLOAT` |
+| B376 | [A writer could still try a credit without making it](bug-376-credit-behind-a-receipt.md) | Fixed |
+| B377 | [A manifest that had lost its end cost a sole replica its data](bug-377-a-manifest-without-its-end.md) | Fixed |
+| B378 | [Setting the users again made redis-py run writes twice](bug-378-noauth-reruns-a-pipeline.md) | Mostly fixed |
+| B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
+| B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
+| B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
+| B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
+| B440 | [Two reductions could change a verdict](bug-440-reductions-change-a-verdict.md) | Fixed |
+| B441 | [The agent missed three kinds of nondeterminism](bug-441-unseen-nondeterminism.md) | Fixed |
+| B442 | [Shortening a library's trace ignored `--time`](bug-442-shortening-without-a-limit.md) | Fixed |
+| B443 | [`check` skipped a plan in silence](bug-443-plan-skipped-in-silence.md) | Fixed |
