@@ -100,6 +100,8 @@ class DuplicateIdTest {
 
         cluster.kill(0);
         cluster.resume(1);
+        // After its pause, only the witness can tell the replacement that it has no clone itself.
+        Files.createSymbolicLink(replaced.folder().witness(), cluster.witness());
         TestCluster.signal("CONT", replacement);
         await(replaced, Status::allHealthy);
         try (var client = cluster.connect(2)) {
