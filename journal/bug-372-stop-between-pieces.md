@@ -4,10 +4,14 @@
 
 **Cause.** redis-py writes a pipeline in pieces of just over 6,000 bytes, which end between commands. Another thread may run between two. The node had answered all that it had, took that for the pipeline's end, and closed. redis-py sent everything again.
 
-**Fix.** Only a smaller piece shows the end. After a larger one, the node serves on until the client is quiet, for up to 2.5 s. Silence proves nothing either, so it then ends the connection with [the line on which redis-py gives up](bug-347-stop-reruns-a-long-pipeline.md). A connection that has sent no plain write is spared.
+**Fix.** Nothing shows a pipeline's end. So the node ends the connection with [the line on which redis-py gives up](bug-347-stop-reruns-a-long-pipeline.md). After a large piece, it first serves on until the client is quiet, for up to 2.5 s. A connection is spared if it has sent no plain write, or has been silent for 5 s after a small piece.
+
+**What failed.** Taking any small piece for the last. A second test ran an `INCR` twice that stood before an `MGET` of 500 keys: redis-py also writes what it has before a large request.
+
+**What remains.** A program that stands still for over 5 s just there. To cover it, every pooled RESP3 connection that has ever written would fail once at each restart.
 
 **Not chosen.** To close only after a long run of refusals. A thread can be held up for longer than any run.
 
-**Cost.** Under such load a stop takes 3 s in place of 0.8 s. If the pipeline had ended, the pool of redis-py finds the line and connects again. With RESP3 it does not, and the next command fails once, with no effect.
+**Cost.** Under such load a stop takes 3 s in place of 0.8 s. If the pipeline had ended, the pool of redis-py finds the line and connects again. With RESP3, or if the line comes just too late, it does not, and the next command fails once, with no effect.
 
 **Tests.** `OrderlyCloseTest.soDoesOneThatMayStillBeArriving` and `whileItsPiecesKeepComingItIsServed`. The finder's program ran through eight stops with redis-py 7.4.

@@ -437,7 +437,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (timer.mustHearOfACut() && closing.hasNoTimeFor(unparsedInput.refusalMillis())) {
       return true;
     }
-    boolean awaitsQuiet = timer.mayBeAmidAPipeline() && !closing.isQuiet() && !refusesWork;
+    boolean awaitsQuiet = timer.isLikelyAmidAPipeline() && !closing.isQuiet() && !refusesWork;
     return !awaitsQuiet && closing.endsInput(isAllParsed(), requestBacklog.isEmpty());
   }
 
@@ -461,12 +461,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** Does whatever the latest change allows. */
   private void proceed() {
     parseWhatWasKept();
-    if (requestBacklog.isEmpty() && isAllParsed()) {
-      timer.noteCaughtUp();
+    if (timer.exists() && requestBacklog.isEmpty() && isAllParsed()) {
+      timer.noteCaughtUp(loopMillis());
     }
     if (closing != null && !saidGoodbye && !requestBacklog.isInsideTransaction() && endsInput()) {
       saidGoodbye = true;
-      cutsAPipeline = !isAllParsed() || timer.mayBeAmidAPipeline();
+      cutsAPipeline = !isAllParsed() || timer.mayBeAmidAPipeline(loopMillis());
     }
     if (timer.exists() && !inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
       timer.noteBlocked(loopMillis());

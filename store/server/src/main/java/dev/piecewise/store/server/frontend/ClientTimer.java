@@ -17,11 +17,14 @@ final class ClientTimer {
   /** A blocked write goes on once so much is read, with Linux's largest default buffers. */
   private static final long UNBLOCKING_BYTES = 4 << 20;
 
-  /** redis-py writes a pipeline in pieces of whole requests. All but the last are larger. */
+  /** redis-py writes a pipeline in pieces of whole requests. Most but the last are larger. */
   private static final long PIECE_BYTES = 6_000;
 
   /** For each word of a request of up to that size. */
   private static final long MOST_FRAMING_BYTES = 10;
+
+  /** After so long a silence, a small piece is taken to have been the last. */
+  private static final long IDLE_MILLIS = 5_000;
 
   private final ClientLibrary library;
   private boolean hasWritten;
@@ -35,6 +38,7 @@ final class ClientTimer {
   private long pieceBytes;
 
   private boolean hasCaughtUp;
+  private long caughtUpAtMillis;
 
   ClientTimer(ClientLibrary library) {
     this.library = library;
@@ -50,7 +54,8 @@ final class ClientTimer {
   }
 
   /** All that has arrived is answered. */
-  void noteCaughtUp() {
+  void noteCaughtUp(long nowMillis) {
+    caughtUpAtMillis = hasCaughtUp ? caughtUpAtMillis : nowMillis;
     hasCaughtUp = true;
   }
 
@@ -62,8 +67,12 @@ final class ClientTimer {
     return library.timeout() == ClientLibrary.Timeout.EACH_WRITE && hasWritten;
   }
 
-  /** Whether such a client may have more of a pipeline to write, however long it is silent. */
-  boolean mayBeAmidAPipeline() {
+  /** A piece of any size may be followed by a large request of the same pipeline. */
+  boolean mayBeAmidAPipeline(long nowMillis) {
+    return isLikelyAmidAPipeline() || !hasCaughtUp || nowMillis - caughtUpAtMillis < IDLE_MILLIS;
+  }
+
+  boolean isLikelyAmidAPipeline() {
     return mustHearOfACut() && pieceBytes > PIECE_BYTES;
   }
 

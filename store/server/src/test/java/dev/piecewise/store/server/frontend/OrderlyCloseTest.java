@@ -108,10 +108,17 @@ class OrderlyCloseTest {
 
   /** B372. The node may have answered all that has come of a pipeline. */
   @ParameterizedTest
-  @CsvSource({"140, INDOUBT", "2, :1"})
-  void soDoesOneThatMayStillBeArriving(int commands, String last) {
+  @CsvSource({
+    "140, 0, INDOUBT",
+    "140, 9000, INDOUBT",
+    "1, 0, INDOUBT",
+    "1, 4000, INDOUBT",
+    "2, 5000, :1"
+  })
+  void soDoesOneThatMayStillBeArriving(int commands, long idleMillis, String last) {
     client.send("CLIENT SETINFO LIB-NAME redis-py");
     serveAPiece(commands);
+    client.pass(idleMillis);
     drain();
     client.pass(200);
 
