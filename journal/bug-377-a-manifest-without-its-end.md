@@ -6,6 +6,8 @@
 
 **Fix.** The table gets the log's `SyncedEnd`. Before a flush or an ingested file is acknowledged, it records how far the manifest is synced. A manifest that ends before that is damaged, at a start and to the scrubber. A node with peers then copies its tables anew, and a sole one leaves its folder as it is.
 
+**What failed.** The first form recorded the file's length. An independent review saw that this could include half of a record, and so make a sound folder count as damaged.
+
 **Cost.** Two more syncs for each flush. A folder of an earlier release is covered from its first flush.
 
 **Test.** `ManifestEndTest`, at every length of the manifest.

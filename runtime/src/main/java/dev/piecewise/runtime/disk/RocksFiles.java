@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -48,12 +49,15 @@ final class RocksFiles {
     }
   }
 
-  /** Records that all which the manifest now has is synced. */
+  /** Records that the whole records which the manifest now has are synced. */
   static void vouchForManifest(Path folder, SyncedEnd syncedEnd) throws IOException {
     Path manifest = currentManifest(folder, Files::newInputStream);
     try (var file = FileChannel.open(manifest)) {
-      // A compaction may just have added a record.
-      long end = file.size();
+      // A compaction may be adding a record, or have failed to.
+      long lastBlock = file.size() / MANIFEST_BLOCK_BYTES * MANIFEST_BLOCK_BYTES;
+      byte[] block =
+          Channels.newInputStream(file.position(lastBlock)).readNBytes(MANIFEST_BLOCK_BYTES);
+      long end = lastBlock + endOfWholeRecords(block);
       file.force(false);
       syncedEnd.renew(sequenceOf(manifest), end);
     } catch (NoSuchFileException e) {

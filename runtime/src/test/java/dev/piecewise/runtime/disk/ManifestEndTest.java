@@ -49,6 +49,17 @@ class ManifestEndTest {
     assertOpensWholeWith(Arrays.copyOf(whole, whole.length + 20));
   }
 
+  @Test
+  void soIsOneThatWasHalfWrittenDuringASync() throws IOException {
+    byte[] torn = Arrays.copyOf(whole, whole.length + 10);
+    System.arraycopy(whole, 0, torn, whole.length, 10);
+    Files.write(manifest, torn);
+    try (var syncedEnd = new SyncedEnd(folder)) {
+      RocksFiles.vouchForManifest(folder, syncedEnd);
+    }
+    assertOpensWholeWith(torn);
+  }
+
   private void assertOpensWholeWith(byte[] bytes) throws IOException {
     Files.write(manifest, bytes);
     try (DiskStore table = open()) {
