@@ -185,6 +185,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [An earlier comparison](speed-earlier.md) | The ledger held 5,800 a second | [speed](speed.md) |
 | [Against the first version and Ignite](speed.md) | It held 5,800 a second, where Ignite held 970, or 7,800 in batches | [against-d98a959a](against-d98a959a.md), in part |
 | [An hour](hour.md) | Nothing decayed at 22,000 a second, outside the limits | |
+| [A copy takes the witness](copy-takes-the-witness.md) | `recover` refuses to give it another | |
+| [Two recoveries at once](two-recoveries-at-once.md) | At most one goes on | |
 | [What the fixes cost](cost-of-the-fixes.md) | 19% more CPU, and a much longer p99 | [against-d98a959a](against-d98a959a.md) |
 | [What the witness and dated ids cost](cost-of-the-witness.md) | No CPU that showed. The waits settle nothing | |
 | [The new commit path against d98a959a](against-d98a959a.md) | It takes half the CPU, but stalls spoil every rate | [towards-40000](towards-40000.md) |
@@ -212,6 +214,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Bugs in the connection](bugs-connection.md) | The checker found none, and a cluster found two faults of speed | |
 | [Bugs in placement](bugs-placement.md) | Deep bugs were found only once their rule was stated a step earlier | |
 | [Bugs in the runtime](bugs-runtime.md) | An option of RocksDB lost rows. The checker cannot see this layer | |
+| [A copy takes the witness](copy-takes-the-witness.md) | `recover` refuses to give it another | |
+| [Two recoveries at once](two-recoveries-at-once.md) | At most one goes on | |
 | [What the fixes cost](cost-of-the-fixes.md) | Little speed, some availability, and a new cluster version | |
 | [A test that was called starved](bug-starved-by-its-own-nodes.md) | The runner lost the CPU time of the nodes that a test had killed | |
 
@@ -507,7 +511,13 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B376 | [A writer could still try a credit without making it](bug-376-credit-behind-a-receipt.md) | Fixed |
 | B377 | [A manifest that had lost its end cost a sole replica its data](bug-377-a-manifest-without-its-end.md) | Fixed |
 | B378 | [Setting the users again made redis-py run writes twice](bug-378-noauth-reruns-a-pipeline.md) | Mostly fixed |
+| B379 | [A start beside given-up nodes got a false lease](bug-379-a-start-gets-a-false-lease.md) | Fixed |
+| B380 | [Clients that kept reading were closed](bug-380-readers-are-closed.md) | Narrowed |
+| B381 | [A coordinator beside a given-up half kept its lease](bug-381-coordinator-of-a-given-up-half.md) | Fixed |
+| B382 | [`witness FOLDER` revived nodes that had been given up](bug-382-witness-revives-the-given-up.md) | Fixed |
+| B383 | [A stopping node said that it was full](bug-383-stopping-node-says-it-is-full.md) | Fixed |
 | B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
+| B386 | [Without a witness, a round trip refuted a peer's report of a clone](bug-386-peers-refute-a-report.md) | Fixed |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
@@ -515,3 +525,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B441 | [The agent missed three kinds of nondeterminism](bug-441-unseen-nondeterminism.md) | Fixed |
 | B442 | [Shortening a library's trace ignored `--time`](bug-442-shortening-without-a-limit.md) | Fixed |
 | B443 | [`check` skipped a plan in silence](bug-443-plan-skipped-in-silence.md) | Fixed |
+| B444 | [Each mutant that survived counted as an alarm](bug-444-probe-is-static-state.md) | Fixed |
