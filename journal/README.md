@@ -518,6 +518,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B383 | [A stopping node said that it was full](bug-383-stopping-node-says-it-is-full.md) | Fixed |
 | B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
 | B386 | [Without a witness, a round trip refuted a peer's report of a clone](bug-386-peers-refute-a-report.md) | Fixed |
+| B387 | [`conform` could blame a right read after a split](bug-387-conform-blames-a-right-read.md) | Fixed; the cause is inferred |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |

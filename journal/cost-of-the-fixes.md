@@ -14,7 +14,19 @@
 | a1937a62 | 30,060 | 12.0 | 29.8 | 41 | 63 | 36 | 560 | 1 | 2 |
 
 The medians are 9% more CPU and 5% more at the p99. The ranges overlap, so three runs do not establish either.
-Leaders changed in each run of the new code, and in none of the old. The cause is not known.
+
+After further fixes, in the same way:
+
+| Commit | Committed a second | p50 | p99 | p99.9 | Longest | Worst hot account's p99 | CPU µs | Changes of leader | Seconds waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 305d4910 | 30,083 | 13.3 | 35.8 | 50 | 101 | 42 | 593 | 0 | 63 |
+| b8b337db | 30,096 | 13.5 | 35.8 | 51 | 84 | 42 | 612 | 1 | 13 |
+| 305d4910 | 30,063 | 11.9 | 30.2 | 42 | 75 | 36 | 555 | 3 | 2 |
+| b8b337db | 30,072 | 12.3 | 32.1 | 44 | 75 | 38 | 580 | 1 | 3 |
+| 305d4910 | 30,156 | 11.8 | 29.6 | 41 | 68 | 36 | 544 | 3 | 2 |
+| b8b337db | 30,054 | 12.4 | 31.4 | 43 | 67 | 37 | 594 | 0 | 2 |
+
+The medians are 7% more CPU and 6% more at the p99. The ranges overlap again, but five of the six pairs have more CPU in the new code, and none has less. Which fix costs that was not traced. The old code changes leaders too.
 
 Higher rates, and a single replica, were not timed.
 
@@ -24,6 +36,10 @@ Higher rates, and a single replica, were not timed.
 |---|---|
 | [Leases](bug-233-woken-nodes-confirm.md) | With the share and one node out together, no node answers until `resume` |
 | [Stale records](bug-236-stale-record.md) | A power cut while the share is out needs `resume`. After any power cut, an election from disks comes about 5 s later. The share's load grows with the square of the nodes |
+| [Replaced processes](bug-368-originals-wake-before-the-share.md) | A pause of 3 s while the share is out needs the share or `resume`. Without a witness, so does the loss of half of the nodes. Hellos are 16 bytes longer |
+| [Refused `TXN`s](bug-250-tryagain-for-a-committed-txn.md) | Libraries get `-INDOUBT` in place of `-TRYAGAIN` |
+| [Orderly stops](bug-372-stop-between-pieces.md) | redis-py can raise `InvalidResponse` once on each connection |
+| [The feed's room](bug-384-the-feed-fills-the-disk.md) | Cursors expire sooner on a small disk |
 | [Foundings](bug-206-founding-without-the-share.md) | A sole founder needs a marker on the share. A machine that remembers no founding waits for most nodes |
 | [A sole replica's last block](bug-240-a-sole-replicas-last-block.md) | Two syncs for each commit |
 | [Clients' timers](bug-249-pipeline-outlasts-its-timer.md) | The tail of a slow pipeline from Redisson or go-redis is refused |

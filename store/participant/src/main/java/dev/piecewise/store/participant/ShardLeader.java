@@ -345,6 +345,9 @@ final class ShardLeader {
       case PeerShard.VoteReport voteReport -> {
         if (holdsKeys(voteReport.attempt()) && verifiedRecoveryPoints.admits(voteReport, context)) {
           preparedTransactions.heard(voteReport, context);
+        } else {
+          // By the contract this may have decided the attempt, so no read may go before it.
+          preparedTransactions.disclose(voteReport.attempt(), context);
         }
       }
       case PeerShard.Forgotten forgotten ->

@@ -238,6 +238,22 @@ class LateVoteTest {
     assertThat(places).containsKey(1);
   }
 
+  /** B387. Until then, a read would go before an attempt that its model has committed. */
+  @Test
+  void aReportThatHasToWaitEndsTheDelayOfItsOwnVote() {
+    beginNextReign(1);
+    simulation.cutLinks.addAll(List.of(Set.of(0, 1), Set.of(0, 2)));
+    prepare(LATE, 0, 1);
+    long votes = simulation.sent(Shard.Voted.class);
+
+    send(
+        PeerShard.at(1, 1),
+        new PeerShard.VoteReport(
+            LATE, PARTS.getFirst().slot(), PeerShard.VoteKind.YES, places.get(0)));
+    assertThat(leaders.get(1).status().undecided()).isOne();
+    assertThat(simulation.sent(Shard.Voted.class)).isEqualTo(votes + 1);
+  }
+
   @Test
   void theQuestionGoesRoundACutLink() {
     beginNextReign(1);

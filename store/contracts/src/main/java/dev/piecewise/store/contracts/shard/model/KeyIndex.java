@@ -30,6 +30,15 @@ final class KeyIndex<N extends Comparable<N>, T> {
         });
   }
 
+  boolean has(Subtransaction subtransaction, N name) {
+    Bytes anyKey =
+        subtransaction
+            .claim()
+            .map(Subtransaction.IdClaim::id)
+            .orElseGet(() -> subtransaction.ops().getFirst().key());
+    return byKey.containsKey(anyKey) && byKey.get(anyKey).containsKey(name);
+  }
+
   Collection<T> at(Bytes key) {
     NavigableMap<N, T> things = byKey.get(key);
     return things == null ? List.of() : things.values();

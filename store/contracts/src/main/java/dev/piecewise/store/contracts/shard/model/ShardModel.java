@@ -307,7 +307,7 @@ public final class ShardModel implements SharedModel<Object> {
       case PeerShard.VoteReport report -> {
         ballotsOn(report.attempt()).values().forEach(it -> it.collect(report));
         for (ModelVote modelVote : undecided(report.attempt())) {
-          if (modelVote.hear(report.slot(), report.stance())) {
+          if (mayHear(modelVote, modelShard) && modelVote.hear(report.slot(), report.stance())) {
             decide(modelVote, modelVote.fellows.values().stream().allMatch(VoteKind.YES::equals));
           }
         }
@@ -332,6 +332,12 @@ public final class ShardModel implements SharedModel<Object> {
       case PeerShard.Rerouted(ShardMap.Range route) -> splitLineage.modelRoutes.learn(route);
       case PeerShard.Relocated(ShardMap.Owner owner) -> splitLineage.modelRoutes.learn(owner);
     }
+  }
+
+  /** Reads go before an untold vote, so what a member hears for another part must not decide it. */
+  private boolean mayHear(ModelVote part, ModelShard hearer) {
+    return toldByKey.has(held.get(part.name()).part(), part.name())
+        || part.prepare.slots().stream().noneMatch(it -> it != part.slot && hearer.owns(it));
   }
 
   @Override
