@@ -11,3 +11,5 @@
 **Cost.** While any request is overdue, each admission from a shard's queue looks through the clients that wait for stalled keys. A free key that an overdue transfer also names waits its turn, as before. So does one behind a stalled request of its own connection.
 
 **Test.** `FairAdmissionTest.clientsThatWaitForAHeldKeyDoNotKeepOutAFreeKeyOfItsShard`.
+
+**A fault in the fix.** With real fetchers, `BacklogTest.theHottestLeaderIsKilled` had four refusals. After a failover the hot keys count as stalled, and their requests let all others go first. A request that has its votes in time now clears its keys.

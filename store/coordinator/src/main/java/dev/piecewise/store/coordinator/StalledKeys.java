@@ -22,11 +22,14 @@ final class StalledKeys {
     }
   }
 
+  /** One that has had its votes in time shows that its keys are free, as after a failover. */
   void remove(OpenRequest ended) {
     if (ended.hasStalled) {
       for (Op op : ended.ops()) {
-        uses.compute(op.key(), (_, count) -> count == 1 ? null : count - 1);
+        uses.computeIfPresent(op.key(), (_, count) -> count == 1 ? null : count - 1);
       }
+    } else if (ended.hasHadAVote && !isEmpty()) {
+      ended.ops().forEach(op -> uses.remove(op.key()));
     }
   }
 
