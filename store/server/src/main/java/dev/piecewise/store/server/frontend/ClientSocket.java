@@ -110,6 +110,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean inputEnded;
   private boolean saidGoodbye;
   private boolean lingering;
+  private boolean wroteWhileLingering;
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
@@ -155,6 +156,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     noteTraffic();
+    wroteWhileLingering = lingering;
     if (pipeline != null) {
       pipeline.noteRead(InputAge.ofLatestRead(channel));
     }
@@ -417,7 +419,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     proceed();
     // Input that comes after the process has ended resets the connection, and replies go with it.
     boolean hasAllReplies = lingering && !Transport.hasUnacknowledgedOutput(channel);
-    if (hasAllReplies && (closing.isQuiet() || closing.isOverdue())) {
+    // redis-py reads only once it has written all, and no silence shows that it has.
+    if (hasAllReplies
+        && (tellsOfACut()
+            ? closing.isOverdue() && !wroteWhileLingering
+            : closing.isOverdue() || closing.isQuiet())) {
       outcome.complete(OrderlyClose.Outcome.CLEAN);
     } else if (closing.isOverdue()) {
       outcome.complete(
@@ -431,6 +437,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
               .schedule(
                   () -> goOnClosing(outcome), OrderlyClose.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private boolean tellsOfACut() {
+    return cutsAPipeline && timer.mustHearOfACut();
   }
 
   private boolean endsInput() {
@@ -563,7 +573,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         && requestBacklog.isEmpty()) {
       answeringItself = true;
       ByteBuf last =
-          cutsAPipeline && timer.mustHearOfACut()
+          tellsOfACut()
               ? Unpooled.copiedBuffer(OrderlyClose.PIPELINE_CUT, US_ASCII)
               : Unpooled.EMPTY_BUFFER;
       channel.writeAndFlush(last).addListener(_ -> hangUp());

@@ -132,6 +132,34 @@ class ClientTimerTest {
     assertThat(client.replies).hasSize(2).allMatch(reply -> reply.startsWith("-REFUSED"));
   }
 
+  /** B355. Redisson's threads may share a connection, which is then never silent. */
+  @Test
+  void aSteadyStreamBehindABacklogIsServed() {
+    open("PING; PING");
+    client.sendBytes(WRITE.repeat(300));
+    for (int sent = 0; sent < 200; sent++) {
+      client.sendBytes(WRITE);
+      client.pass(10);
+      while (!client.open.isEmpty()) {
+        client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+      }
+    }
+
+    assertThat(client.replies).hasSize(500).containsOnly(":1");
+  }
+
+  @Test
+  void aLongPipelineThatTricklesInIsNotTakenForAStream() {
+    open("PING; PING");
+    client.sendBytes(WRITE.repeat(1_000));
+    String rest = WRITE.repeat(2_000);
+    for (int from = 0; from < 50_000; from += 500) {
+      client.sendBytes(rest.substring(from, from + 500));
+      client.pass(10);
+      assertThat(client.open).isEmpty();
+    }
+  }
+
   /** B249. Each write takes 1.4 s, so none of them fails by itself. */
   @Test
   void behindARequestThatIsShedAllRepliesComeWithinThreeSeconds() {

@@ -141,6 +141,22 @@ class OrderlyCloseTest {
     assertThat(client.replies).hasSize(40 * 140).containsOnly(":1");
   }
 
+  /** B372. It reads only once it has written all, and takes a reset for a reason to resend. */
+  @Test
+  void aStopWaitsForRedisPyToReadThatItsPipelineIsCut(@TempDir Path folder) throws Exception {
+    try (var door = new Doorstep(folder, 2, 64 << 20)) {
+      Doorstep.Client slow = door.connect();
+      slow.send("CLIENT SETINFO LIB-NAME redis-py\r\nSET a " + "v".repeat(7_000) + "\r\n").lines(2);
+
+      long beganNanos = System.nanoTime();
+      var outcomes = door.drain().get();
+
+      assertThat(System.nanoTime() - beganNanos).isGreaterThan(4_900_000_000L);
+      assertThat(outcomes).hasSize(1);
+      assertThat(slow.lines(1).getFirst()).startsWith("INDOUBT");
+    }
+  }
+
   private void serveAPiece(int commands) {
     client.sendBytes(("MSETNX a " + "v".repeat(40) + "\r\n").repeat(commands));
     while (!client.open.isEmpty()) {
