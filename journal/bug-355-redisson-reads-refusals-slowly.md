@@ -14,9 +14,10 @@ The end of a pipeline is a silence at the end of a request, or of a line if it i
 
 - The price alone, with quicker refusals. It moved the limit to 200,000 commands.
 - The protocol error that [stops redis-py](bug-347-stop-reruns-a-long-pipeline.md). Redisson ignored it, and sent the batch five times.
+- Letting every read break the silence. After a pause of 1 s, an independent test saw 751 single `INCR`s refused: Redisson's threads shared a connection, so their backlog never seemed to end. Now a read of up to some 30 whole commands does not break it. A stream of larger batches on one connection still can.
 
 **Cost.** That silence is added to a pipeline's time, and to the 2 s of its first command. A batch of over some 65,000 commands is refused whole, as is one that takes over 1.5 s to arrive.
 
 **What no server can tell.** A batch that stalls at such a place, for longer, equals a short one, and its first part runs. And a client that stands still while it reads can miss its own 3 s, as with Redis.
 
-**Tests.** `ClientTimerTest.noneOfAPipelineRunsIfItIsTooLongToRefuseInTime`, `norOfOneWhoseEndDoesNotCome` and `refusalsComeInTimeForTheClientToReadThem`.
+**Tests.** `ClientTimerTest.noneOfAPipelineRunsIfItIsTooLongToRefuseInTime`, `norOfOneWhoseEndDoesNotCome`, `aSteadyStreamBehindABacklogIsServed`, `aLongPipelineThatTricklesInIsNotTakenForAStream` and `refusalsComeInTimeForTheClientToReadThem`.

@@ -158,7 +158,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     noteTraffic();
     wroteWhileLingering = lingering;
     if (pipeline != null) {
-      pipeline.noteRead(InputAge.ofLatestRead(channel));
+      pipeline.noteRead(InputAge.ofLatestRead(channel), in);
     }
     if (mustWaitToParse(in.readableBytes())) {
       restFor(CONGESTION_POLL_NANOS);

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.frontend;
 
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.server.connection.ConnectionSettings;
+import io.netty.buffer.ByteBuf;
 
 /**
  * One pipeline of a library that sends it all again unless it has read every reply within 3 s. A
@@ -34,10 +35,11 @@ final class TimedPipeline {
     lastReadMillis = arrivedMillis;
   }
 
-  void noteRead(long arrivedMillis) {
+  /** A few whole commands do not break a silence, or a steady stream would never give one. */
+  void noteRead(long arrivedMillis, ByteBuf in) {
     if (state == State.ARRIVING) {
       lastReadMillis = arrivedMillis;
-      silentMillis = 0;
+      silentMillis = UnparsedInput.looksLikeAFewCommands(in) ? silentMillis : 0;
     }
   }
 

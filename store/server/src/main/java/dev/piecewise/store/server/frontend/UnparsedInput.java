@@ -47,6 +47,14 @@ final class UnparsedInput {
     return nanos;
   }
 
+  /** A piece of a long pipeline seldom does, since it begins and ends anywhere. */
+  static boolean looksLikeAFewCommands(ByteBuf in) {
+    return in.isReadable()
+        && in.getByte(in.readerIndex()) == '*'
+        && in.getByte(in.writerIndex() - 1) == '\n'
+        && TimeUnit.NANOSECONDS.toMillis(refusalNanosOf(ByteBufUtil.getBytes(in))) == 0;
+  }
+
   boolean isEmpty() {
     return chunks.isEmpty();
   }
