@@ -14,6 +14,6 @@
 
 It cannot be none while a cursor is one double, which is how node-redis keeps it, and nodes know nothing of former secrets. Among enough secrets, two accept the same number.
 
-During an upgrade from 305d4910, such a user's cursor from an old node gets the error on a new one. An old node reads the usual new cursor rightly, but takes the rare exact one for the scan's end.
+During an upgrade from 305d4910, such a user's cursor from an old node gets the error on a new one. An old node reads the usual new cursor rightly, but took the rare exact one for the scan's end, which was a new wrong answer. So no exact cursor is given while the cluster's version is 1. Such a page gets an error, and the same cursor works with a larger `COUNT`. Two other cures were not taken. An old node refuses only what is no unsigned 64-bit number, which clients cannot keep. And accepting unaligned places during an upgrade would bring back the odds of one in 64.
 
 **Tests.** `LostCursorTest.oneOfAnotherKind` and `CursorCipherTest`.

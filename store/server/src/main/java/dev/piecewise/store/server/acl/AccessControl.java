@@ -8,6 +8,7 @@ import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -25,16 +26,18 @@ public final class AccessControl {
   private boolean current;
 
   /**
+   * @param isUpgraded whether nodes of 0.1.0 can no longer serve
    * @param secure whether a client must log in, whatever the default user is
    * @param service see {@link AclService#answer}
    */
   public AccessControl(
       Predicate<Bytes> isOperatorToken,
       ClusterSecret secret,
+      BooleanSupplier isUpgraded,
       boolean secure,
       Function<OperatorCall, CompletableFuture<RespReply>> service) {
     this.isOperatorToken = isOperatorToken;
-    this.cursors = new CursorCipher(secret);
+    this.cursors = new CursorCipher(secret, isUpgraded);
     this.secure = secure;
     this.service = service;
   }
@@ -45,6 +48,7 @@ public final class AccessControl {
         new AccessControl(
             isOperatorToken,
             ClusterSecret.draw(),
+            () -> true,
             false,
             _ -> CompletableFuture.completedFuture(ErrorReplies.REFUSED));
     control.learn(UserList.NONE, true);

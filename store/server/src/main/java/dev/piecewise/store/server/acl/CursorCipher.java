@@ -9,6 +9,7 @@ import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.resp.RespReply;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * A SCAN's cursor is the hash of the next key, from which a short key could be guessed. So a user
@@ -26,13 +27,18 @@ final class CursorCipher {
   /** Marks the end of a page that has passed no aligned place. A double holds even numbers here. */
   private static final long EXACT = 1L << 53;
 
+  private static final RespReply PAGE_TOO_SHORT =
+      RespReply.error("until the cluster's upgrade is finished, this page needs a larger COUNT");
+
   private final ClusterSecret secret;
+  private final BooleanSupplier allNodesReadExact;
 
   /** Makes 0, which begins and ends a scan, stand for itself. */
   private final long imageOfZero;
 
-  CursorCipher(ClusterSecret secret) {
+  CursorCipher(ClusterSecret secret, BooleanSupplier allNodesReadExact) {
     this.secret = secret;
+    this.allNodesReadExact = allNodesReadExact;
     imageOfZero = permute(0, false);
   }
 
@@ -73,6 +79,10 @@ final class CursorCipher {
       return reply;
     }
     long hidden = hide(from, Long.parseUnsignedLong(cursor.utf8()));
+    if (hidden >= EXACT && !allNodesReadExact.getAsBoolean()) {
+      // A node of 0.1.0 would take this cursor for the scan's end.
+      return PAGE_TOO_SHORT;
+    }
     long place = reveal(hidden);
     int kept = keys.size();
     while (looksPlain(place)

@@ -73,7 +73,12 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
     replica = UserProtocol.replicaAt(node.id());
     service = new AclService(new UserAdmin(this, secure));
     control =
-        new AccessControl(new OperatorToken(secret)::matches, secret, secure, service::answer);
+        new AccessControl(
+            new OperatorToken(secret)::matches,
+            secret,
+            () -> version.active() >= VERSION,
+            secure,
+            service::answer);
   }
 
   AccessControl control() {

@@ -17,7 +17,7 @@ class CursorCipherTest {
   /** B255. */
   @Test
   void aHiddenCursorAndAPlainOneAreNeverTakenForEachOther() {
-    var cipher = new CursorCipher(ClusterSecret.draw());
+    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
     for (long plain : new SplittableRandom(0).longs(2_000, 100, ScanCursors.END).toArray()) {
       assertThat(cipher.hide(0, plain)).isGreaterThanOrEqualTo(ScanCursors.END);
       assertThat(cipher.reveal(plain)).isEqualTo(KeyRanges.LOST);
@@ -28,8 +28,8 @@ class CursorCipherTest {
   /** B255. One in 262,144 passes, so ten of these do once in 10^24 runs. */
   @Test
   void aCursorOfAnotherSecretNamesNoPlace() {
-    var former = new CursorCipher(ClusterSecret.draw());
-    var cipher = new CursorCipher(ClusterSecret.draw());
+    var former = new CursorCipher(ClusterSecret.draw(), () -> true);
+    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
     long accepted =
         new SplittableRandom(0)
             .longs(5_000, 1 << 30, ScanCursors.END)
@@ -39,13 +39,26 @@ class CursorCipherTest {
     assertThat(accepted).isLessThan(10);
   }
 
+  /** B255. A node of 0.1.0 takes any cursor from 2^52 on for the end of an ordinary scan. */
+  @Test
+  void duringAnUpgradeAPageGetsAnErrorOrACursorThatAnOldNodeReads() {
+    var cipher = new CursorCipher(ClusterSecret.draw(), () -> false);
+    RespReply narrow = RespReply.array(RespReply.bulk("5000"), RespReply.array());
+    RespReply wide = RespReply.array(RespReply.bulk("5000000"), RespReply.array());
+
+    assertThat(cipher.hideIn(narrow, 4_096)).isInstanceOf(RespReply.Problem.class);
+    var page = (RespReply.Array) cipher.hideIn(wide, 4_096);
+    assertThat(Long.parseLong(((RespReply.Bulk) page.items().getFirst()).bytes().utf8()))
+        .isBetween(ScanCursors.END, (1L << 52) - 1);
+  }
+
   @Test
   void aScanOfACrowdedSlotGivesEachKeyOnceThoughItsCursorIsKeptInADouble() {
     var byPlace = new TreeMap<Long, RespReply>();
     for (int key = 0; key < 20_000; key++) {
       byPlace.put(ScanCursors.of(Bytes.of("{a}" + key)), RespReply.bulk("{a}" + key));
     }
-    var cipher = new CursorCipher(ClusterSecret.draw());
+    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
     var found = new ArrayList<RespReply>();
     long hidden = 0;
     do {
