@@ -25,6 +25,7 @@ class GoalTracesTest {
 
   static final class Till extends Idle {
     final int ways;
+    boolean paid;
     boolean refunded;
 
     Till(int ways) {
@@ -33,6 +34,7 @@ class GoalTracesTest {
 
     @Override
     public void receive(Object message, Context context) {
+      paid = true;
       if (List.of(context.choose(ways), context.choose(ways)).equals(List.of(2, 2))) {
         refunded = true;
         context.mark("a refund");
@@ -131,5 +133,20 @@ class GoalTracesTest {
             .reaches("a refund", view -> view.inFlight() > 0)
             .reachesMark("the moon")
             .search(ENDLESS));
+  }
+
+  @Test
+  void theGoalOfALaterStageDoesNotCountBeforeThatStage() {
+    Search paid = ENDLESS.from("paid", GoalTracesTest::isPaid, ENDLESS, 100);
+    Search staged =
+        Search.deep(Bounds.standard(), 1, 5)
+            .from("a refund", view -> isPaid(view) == hasRefunded(view), paid, 1);
+    reachAllGoalsOf(till(3).search(staged));
+    assertPartial(till(RARELY).search(staged));
+    assertLost(till(2).search(staged));
+  }
+
+  private static boolean isPaid(View view) {
+    return view.all(Till.class).stream().anyMatch(till -> till.paid);
   }
 }

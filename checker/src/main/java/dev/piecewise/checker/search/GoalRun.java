@@ -150,7 +150,12 @@ final class GoalRun {
   private boolean isAtGoal() {
     return conditions.isEmpty()
         ? hasJustMarked(world)
-        : conditions.stream().anyMatch(it -> UserCallback.holds(it, world));
+        : conditions.stream().anyMatch(it -> isSought(it) && UserCallback.holds(it, world));
+  }
+
+  /** A search looks for the goal of a stage only after those of the earlier stages. */
+  private boolean isSought(Condition condition) {
+    return goalsOfStages.indexOf(condition) <= stage;
   }
 
   private boolean hasJustMarked(World state) {
