@@ -149,4 +149,19 @@ class GoalTracesTest {
   private static boolean isPaid(View view) {
     return view.all(Till.class).stream().anyMatch(till -> till.paid);
   }
+
+  @Test
+  void aGoalDoesNotStandInForItsNamesake() {
+    reachAllGoalsOf(withNamesakes(3));
+    assertPartial(withNamesakes(RARELY).search(ENDLESS));
+    assertThat(gate(withNamesakes(2).search(ENDLESS)).summary())
+        .contains("no longer reaches a refund (2), a refund (3)");
+  }
+
+  private static Check withNamesakes(int ways) {
+    return till(ways)
+        .reaches("a refund", _ -> true)
+        .reaches("a refund", GoalTracesTest::hasRefunded)
+        .reachesMark("a refund");
+  }
 }

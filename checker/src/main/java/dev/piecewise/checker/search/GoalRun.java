@@ -6,6 +6,7 @@ import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.step.Choices;
+import dev.piecewise.checker.step.Goals;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.UserCallback;
@@ -15,16 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** One run of given steps, to see whether it reaches a goal before it leaves its check's bounds. */
 final class GoalRun {
   private final CheckSession checkSession;
   private final Check check;
-  private final String goal;
 
-  /** Empty if the goal is a mark. */
-  private final List<Condition> conditions;
+  /** One of {@link Goals}. */
+  private final Object goal;
 
   private final World world;
   private final List<Search> stages;
@@ -39,24 +38,13 @@ final class GoalRun {
 
   private GoalRun(CheckSession checkSession, String goal) {
     this.checkSession = checkSession;
-    this.goal = goal;
+    this.goal = new Goals(checkSession.check).named(goal);
     check = checkSession.check;
-    conditions = conditionsOf(check).stream().filter(it -> it.name().equals(goal)).toList();
     world = checkSession.worldWithoutModel();
     world.testInvariantsEvery(Integer.MAX_VALUE);
     stages = stagesOf(check.search());
     goalsOfStages = ConfirmedViolation.goalsOfStages(check.search());
     look();
-  }
-
-  /** The names of a check's goals and marks, and of the goals of its stages. */
-  static List<String> goalsOf(Check check) {
-    return Stream.concat(conditionsOf(check).stream().map(Condition::name), check.marks().stream())
-        .toList();
-  }
-
-  private static List<Condition> conditionsOf(Check check) {
-    return ImmutableLists.concat(check.goals(), ConfirmedViolation.goalsOfStages(check.search()));
   }
 
   /** Whether a trace, perhaps of other code, can be followed to a goal. */
@@ -148,18 +136,19 @@ final class GoalRun {
   }
 
   private boolean isAtGoal() {
-    return conditions.isEmpty()
-        ? hasJustMarked(world)
-        : conditions.stream().anyMatch(it -> isSought(it) && UserCallback.holds(it, world));
-  }
-
-  /** A search looks for the goal of a stage only after those of the earlier stages. */
-  private boolean isSought(Condition condition) {
-    return goalsOfStages.indexOf(condition) <= stage;
+    return switch (goal) {
+      case Condition condition -> UserCallback.holds(condition, world);
+      // A search looks for the goal of a stage only after those of the earlier stages.
+      case Search.Staged staged ->
+          stage == stagesOf(staged.finder()).size() - 1 && UserCallback.holds(staged.goal(), world);
+      default -> hasJustMarked(world);
+    };
   }
 
   private boolean hasJustMarked(World state) {
-    return state.lastReaction() != null && state.lastReaction().marks.contains(goal);
+    return goal instanceof String mark
+        && state.lastReaction() != null
+        && state.lastReaction().marks.contains(mark);
   }
 
   /** Stages pool their budgets, since one may have copied a message of another in hindsight. */

@@ -5,6 +5,7 @@ import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Options;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Coverage;
+import dev.piecewise.checker.step.Goals;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.checker.step.ViolationFound;
@@ -55,8 +56,9 @@ final class GoalTraces {
   /** Takes the kept runs of the goals that the search has yet to reach, unless that was done. */
   void replay() {
     if (broken == null) {
+      List<String> goals = new Goals(check).names();
       broken =
-          GoalRun.goalsOf(check).stream()
+          goals.stream()
               .filter(goal -> !coverage.hasEverReached(goal) && Files.exists(fileOf(goal)))
               .filter(goal -> !isReachedByKeptRun(goal))
               .toList();

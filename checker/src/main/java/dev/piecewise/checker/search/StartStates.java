@@ -20,7 +20,7 @@ record StartStates(CheckSession session) {
       search.run();
     }
     if (!search.found().isEmpty()) {
-      session.coverage.found(stage.goal().name());
+      session.coverage.found(stage);
       session.coverage.noteRun(search.found().getFirst().steps());
       return search.found();
     }

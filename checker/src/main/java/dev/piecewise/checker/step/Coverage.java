@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** What a search has reached and what it was kept from. Thread-safe. */
 public final class Coverage {
   private final Check check;
+  private final Goals allGoals;
   private final Set<String> marks = ConcurrentHashMap.newKeySet();
   private final Set<Object> cutBy = ConcurrentHashMap.newKeySet();
   private final AtomicInteger mostModelStates = new AtomicInteger();
@@ -29,6 +30,7 @@ public final class Coverage {
 
   public Coverage(Check check) {
     this.check = check;
+    allGoals = new Goals(check);
     unreached = check.goals();
   }
 
@@ -42,7 +44,7 @@ public final class Coverage {
 
   private synchronized void reached(Condition goal) {
     unreached = unreached.stream().filter(other -> !other.equals(goal)).toList();
-    found(goal.name());
+    found(goal);
   }
 
   public void marked(List<String> names) {
@@ -61,10 +63,11 @@ public final class Coverage {
     keepsRuns = true;
   }
 
-  /** Notes that this thread has reached a goal, a mark or the goal of a stage. */
-  public void found(String goal) {
-    if (everReached.add(goal) && keepsRuns) {
-      finders.put(goal, Thread.currentThread());
+  /** Notes that this thread has reached one of the check's {@link Goals}. */
+  public void found(Object goal) {
+    String name = allGoals.nameOf(goal);
+    if (everReached.add(name) && keepsRuns) {
+      finders.put(name, Thread.currentThread());
     }
   }
 
