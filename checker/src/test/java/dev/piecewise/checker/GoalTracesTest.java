@@ -55,10 +55,14 @@ class GoalTracesTest {
     assertThat(result.verdict().passed()).as(result.report()).isTrue();
   }
 
-  /** On a busy machine the time may be up before the first run, which shows nothing. */
   private Result gate(Check check) {
+    return gate(itemsOf(check));
+  }
+
+  /** On a busy machine the time may be up before the first run, which shows nothing. */
+  private static Result gate(List<TimeSlicedRunner.Item> items) {
     for (Duration time = Duration.ofMillis(500); ; time = time.multipliedBy(2)) {
-      var runner = new TimeSlicedRunner(itemsOf(check), 2, time, false, () -> {});
+      var runner = new TimeSlicedRunner(items, 2, time, false, () -> {});
       runner.allowPartialSamples();
       Result result = runner.run(_ -> {}).getFirst();
       if (result.schedules() > 0) {
@@ -163,5 +167,18 @@ class GoalTracesTest {
         .reaches("a refund", _ -> true)
         .reaches("a refund", GoalTracesTest::hasRefunded)
         .reachesMark("a refund");
+  }
+
+  @Test
+  void aViolationOnAKeptRunIsReported() {
+    reachAllGoalsOf(till(3).reachesMark("a refund"));
+    Check broken =
+        till(RARELY)
+            .reachesMark("a refund")
+            .invariant("solvent", view -> !hasRefunded(view))
+            .search(ENDLESS);
+    // Without a second JVM, for which a busy machine might leave no time.
+    Result result = gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, goals)));
+    assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
   }
 }

@@ -6,6 +6,7 @@ import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.step.Choices;
+import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Goals;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One run of given steps, to see whether it reaches a goal before it leaves its check's bounds. */
 final class GoalRun {
@@ -47,16 +49,32 @@ final class GoalRun {
     look();
   }
 
-  /** Whether a trace, perhaps of other code, can be followed to a goal. */
+  /**
+   * Whether a trace, perhaps of other code, can be followed to a goal.
+   *
+   * @throws Counterexample if it leads to a violation within the check's bounds
+   */
   static boolean reaches(CheckSession checkSession, String goal, Trace trace) {
     for (LooseReplay replay : LooseReplay.allOf(trace)) {
       var run = new GoalRun(checkSession, goal);
-      replay.follow(run.world, run::take);
+      run.follow(replay);
       if (run.reached) {
         return true;
       }
     }
     return false;
+  }
+
+  private void follow(LooseReplay replay) {
+    // The invariants of a large system take as much longer to test.
+    world.testInvariantsEvery(checkSession.closedSystem.scale());
+    try {
+      replay.follow(world, this::take);
+    } catch (Counterexample found) {
+      if (!outOfBounds && !isOverBudget()) {
+        throw found;
+      }
+    }
   }
 
   /** Takes the steps to a goal, or to the state in which an exhaustive search came upon a mark. */
@@ -108,15 +126,17 @@ final class GoalRun {
               || world.firstFalse(check.constraints()) != null;
     }
     world.take(step);
-    for (Bounds.Limit limit : Bounds.Limit.values()) {
-      outOfBounds |= world.spent(limit) > most(limit);
-    }
+    outOfBounds |= isOverBudget();
     if (step.input() instanceof StepInput.DrawSettings) {
       begin(stages.size() - 1);
     }
     if (!outOfBounds && world.dyingNode().isEmpty()) {
       look();
     }
+  }
+
+  private boolean isOverBudget() {
+    return Stream.of(Bounds.Limit.values()).anyMatch(limit -> world.spent(limit) > most(limit));
   }
 
   private void look() {

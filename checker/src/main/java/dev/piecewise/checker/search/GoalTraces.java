@@ -8,6 +8,7 @@ import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Goals;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
@@ -53,7 +54,11 @@ final class GoalTraces {
     folder = folderOfAll.resolve(fileNameOf(check.name()));
   }
 
-  /** Takes the kept runs of the goals that the search has yet to reach, unless that was done. */
+  /**
+   * Takes the kept runs of the goals that the search has yet to reach, unless that was done.
+   *
+   * @throws Counterexample if one of them now ends in a violation
+   */
   void replay() {
     if (broken == null) {
       List<String> goals = new Goals(check).names();
@@ -86,13 +91,15 @@ final class GoalTraces {
   void prepare() {
     coverage
         .runsToGoals()
-        .forEach(
-            (goal, steps) ->
-                fresh.computeIfAbsent(
-                    goal,
-                    _ ->
-                        supervised(
-                            session -> GoalRun.traceOf(session, goal, steps), Optional.empty())));
+        .forEach((goal, steps) -> fresh.computeIfAbsent(goal, _ -> traceOf(goal, steps)));
+  }
+
+  private Optional<Trace> traceOf(String goal, List<Step> steps) {
+    try {
+      return supervised(session -> GoalRun.traceOf(session, goal, steps), Optional.empty());
+    } catch (Counterexample _) {
+      return Optional.empty();
+    }
   }
 
   /** Replaces the kept runs of the goals that this search has reached. */
@@ -112,7 +119,7 @@ final class GoalTraces {
     try (var workerPool = new WorkerPool(options)) {
       var session = new CheckSession(check, options, workerPool, resourceLimits);
       return workerPool.supervise(() -> run.apply(session));
-    } catch (Counterexample | ViolationFound | SearchInconclusive _) {
+    } catch (ViolationFound | SearchInconclusive _) {
       return ifItFails;
     }
   }
