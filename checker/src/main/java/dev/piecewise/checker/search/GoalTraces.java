@@ -28,7 +28,7 @@ import java.util.function.Function;
  * Keeps a run to each goal of one check, from one search to the next. A short search cannot tell a
  * rare goal from one that an edit has made unreachable, but the run that last reached it can.
  */
-final class GoalTraces {
+public final class GoalTraces {
   /** How long after the search's time these runs may still be taken. */
   private static final Duration GRACE = Duration.ofSeconds(8);
 
@@ -105,11 +105,23 @@ final class GoalTraces {
   /** Replaces the kept runs of the goals that this search has reached. */
   void keep() throws IOException {
     prepare();
+    if (keepsRuns(check)) {
+      Files.createDirectories(folder);
+    }
     for (var each : fresh.entrySet()) {
       if (each.getValue().isPresent()) {
         TraceFile.replace(fileOf(each.getKey()), each.getValue().get());
       }
     }
+  }
+
+  /** Whether a check has goals, and no search of it has left its runs in a folder. */
+  public static boolean areMissing(Check check, Path folderOfAll) {
+    return keepsRuns(check) && !Files.isDirectory(folderOfAll.resolve(fileNameOf(check.name())));
+  }
+
+  private static boolean keepsRuns(Check check) {
+    return check.library().isEmpty() && !new Goals(check).names().isEmpty();
   }
 
   private <T> T supervised(Function<CheckSession, T> run, T ifItFails) {

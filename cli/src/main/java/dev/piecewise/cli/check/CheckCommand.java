@@ -19,6 +19,7 @@ import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.drift.OverApproximation;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.search.CheckRunner;
+import dev.piecewise.checker.search.GoalTraces;
 import dev.piecewise.checker.search.TimeSlicedRunner;
 import dev.piecewise.checker.step.SearchInconclusive;
 import dev.piecewise.cli.view.PlanPage;
@@ -434,8 +435,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     var results = new HashMap<String, Result>();
     var unknown = new ArrayList<Catalogue.Entry>();
     for (Catalogue.Entry entry : selected) {
+      boolean anew = all || (time == null && GoalTraces.areMissing(entry.check(), goalsFolder()));
       Optional<Result> known =
-          all ? Optional.empty() : cachedVerdicts.recall(entry, effortOf(selected));
+          anew ? Optional.empty() : cachedVerdicts.recall(entry, effortOf(selected));
       known.ifPresent(this::tell);
       known.ifPresentOrElse(
           result -> results.put(entry.check().name(), result),
@@ -525,7 +527,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         noStepRules ? check.withoutStepRules() : check,
         options().suite(entry.suite()).progress(line -> progressDisplay.update(check.name(), line)),
         true,
-        verdicts.resolve("goals"));
+        goalsFolder());
+  }
+
+  private Path goalsFolder() {
+    return verdicts.resolve("goals");
   }
 
   /** A find calls the other checks off even if it then does not repeat. */

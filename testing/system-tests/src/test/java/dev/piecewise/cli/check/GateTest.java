@@ -74,7 +74,10 @@ public class GateTest {
     Path file = Files.writeString(folder.resolve("Checks.java"), source);
     String[] options = {"-g", "-proc:none", "-d", classes.toString(), file.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
-    var arguments = new ArrayList<>(List.of("check", "--json", "--threads", "2", "--time", time));
+    var arguments = new ArrayList<>(List.of("check", "--json", "--threads", "2"));
+    if (time != null) {
+      arguments.addAll(List.of("--time", time));
+    }
     arguments.addAll(List.of(more));
     Process process =
         new Overlay(classes)
@@ -162,5 +165,18 @@ public class GateTest {
     assertThat(gate.findValuesAsText("partial")).containsExactly("false", "false", "true");
     assertThat(gate.at("/checks/2/covered").asText()).contains(Result.PARTIAL + "the moon");
     assertThat(check("1s", "far").get("verdict").asText()).isEqualTo("inconclusive");
+  }
+
+  @Test
+  void aRememberedCheckRunsAgainIfItsKeptRunsAreGone() throws Exception {
+    source =
+        source
+            .replace("choose(3);", "choose(3);\nif (sum == 2) context.mark(\"a refund\");")
+            .replace("of(\"b\")", "of(\"b\").reachesMark(\"a refund\")");
+    assertThat(check(null).findValuesAsText("result")).containsExactly("exhausted", "exhausted");
+    Files.move(folder.resolve(".piecewise/verdicts/goals"), folder.resolve("elsewhere"));
+
+    assertThat(check(null).findValuesAsText("result")).containsExactly("remembered", "exhausted");
+    assertThat(check(null).findValuesAsText("result")).containsExactly("remembered", "remembered");
   }
 }
