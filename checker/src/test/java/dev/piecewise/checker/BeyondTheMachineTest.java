@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
+import dev.piecewise.machine.Require;
+import java.util.AbstractList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -179,5 +183,36 @@ class BeyondTheMachineTest {
   @Test
   void anExitIsAViolation() {
     assertThat(violationOf(between(Quitter::new, Idle::new)).promise()).contains("System.exit");
+  }
+
+  /** Behind a view of the JDK's, it is listed whenever its holder is compared. */
+  static final class CountingList extends AbstractList<Object> {
+    final AtomicInteger listings = new AtomicInteger();
+
+    @Override
+    public Object get(int index) {
+      return listings.incrementAndGet() > 0;
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
+  }
+
+  private static final CountingList COUNTED = new CountingList();
+  private static final Object[] CONSTANTS = {Collections.unmodifiableCollection(COUNTED)};
+
+  @Test
+  void aConstantTableIsNotComparedAtEachReadInALoop() {
+    Check check =
+        doing(
+            () -> {
+              for (int read = 0; read < 10_000; read++) {
+                Require.that(CONSTANTS.length == 1, "it is constant");
+              }
+            });
+    assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(COUNTED.listings.get()).isBetween(1, 1_000);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,7 @@ public final class NondeterminismDetector {
   private static volatile boolean reversesMembers;
 
   private final IterationOrder iterationOrder = new IterationOrder(this);
+  private final Map<String, long[]> staticReads = new HashMap<>();
   private State state = State.OFF;
   private Finding finding;
 
@@ -73,6 +75,7 @@ public final class NondeterminismDetector {
       detector.finding = null;
       detector.volatileReads = volatileReads;
       detector.iterationOrder.reset();
+      detector.staticReads.clear();
       detector.state = State.WATCHING;
     }
   }
@@ -144,6 +147,15 @@ public final class NondeterminismDetector {
     return Thread.currentThread() instanceof WatchedThread thread
         ? thread.detector.standInWalks
         : 0;
+  }
+
+  /**
+   * Counts a read of a static field on this watched thread, and returns its number since {@link
+   * #begin}.
+   */
+  public static long countRead(String field) {
+    NondeterminismDetector detector = ((WatchedThread) Thread.currentThread()).detector;
+    return ++detector.staticReads.computeIfAbsent(field, _ -> new long[1])[0];
   }
 
   /** The hook of a stand-in for a set. */

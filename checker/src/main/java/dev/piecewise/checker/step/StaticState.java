@@ -1,5 +1,6 @@
 package dev.piecewise.checker.step;
 
+import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.agent.StaticUses;
 import dev.piecewise.checker.value.ReachableContents;
 import java.util.Map;
@@ -14,8 +15,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StaticState implements StaticUses {
   private record FirstSight(Object value, ReachableContents contents) {}
 
-  /** A change may be undone before the search ends, so reads compare too: all, up to this size. */
-  private static final int MOST_PARTS_FOR_EACH_READ = 256;
+  /**
+   * A change may be undone before the search ends, so each handler's reads compare too, up to this
+   * size.
+   */
+  private static final int MOST_PARTS_FOR_EACH_HANDLER = 256;
+
+  /** The first shows whatever another handler has left. The rest may show a scratch table. */
+  private static final int READS_COMPARED_IN_A_HANDLER = 4;
 
   /** A larger field is compared at its first reads, and then as seldom as it is large. */
   private static final int PARTS_FOR_FIRST_READS = 20_000;
@@ -39,9 +46,9 @@ public final class StaticState implements StaticUses {
       this.parts = parts;
     }
 
-    boolean comparesThisRead() {
-      return parts <= MOST_PARTS_FOR_EACH_READ
-          ? parts > 0
+    boolean comparesThisRead(String field) {
+      return parts <= MOST_PARTS_FOR_EACH_HANDLER
+          ? parts > 0 && NondeterminismDetector.countRead(field) <= READS_COMPARED_IN_A_HANDLER
           : ++reads * parts <= PARTS_FOR_FIRST_READS || reads % parts == 0;
     }
   }
@@ -53,7 +60,7 @@ public final class StaticState implements StaticUses {
   @Override
   public boolean readAgain(String field) {
     Use use = used.get(field);
-    if (use != null && use.comparesThisRead() && hasChanged(field)) {
+    if (use != null && use.comparesThisRead(field) && hasChanged(field)) {
       used.put(field, new Use(0));
     }
     return use != null;
