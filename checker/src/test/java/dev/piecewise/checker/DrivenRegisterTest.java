@@ -135,4 +135,21 @@ class DrivenRegisterTest {
         .isEqualTo(Verdict.EXHAUSTED);
     assertThat(violationOf(check.faults(Faults.lossy())).promise()).isEqualTo("they agree");
   }
+
+  @Test
+  void aMessageThatArrivedAsACopyWasNotLostBefore() {
+    Check check =
+        Check.named("test")
+            .drives(new Library("theirs", 2, _ -> new Counting()))
+            .onlyWhile("one is in flight", view -> view.inFlight() <= 1)
+            .invariant(
+                "one of the pair",
+                view -> !view.only(Counting.class).heard.containsAll(List.of(1, -1)))
+            .reaches(
+                "a run goes on after a copy",
+                view -> view.only(Counting.class).heard.equals(List.of(1, 1, 2)))
+            .search(Search.exhaustive(Bounds.standard().duplicates(1)));
+    Result result = check.run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+  }
 }

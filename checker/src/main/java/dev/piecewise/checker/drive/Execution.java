@@ -154,16 +154,28 @@ final class Execution implements Run {
 
   /** Whether the messages that were lost can all be other ones. */
   boolean mayArrive(LibraryAction message) {
-    for (Losses each : losses) {
-      if (message.number < each.before && undeliveredBefore(each.before) <= each.count) {
+    for (int index = 0; index < losses.size(); index++) {
+      if (mayBeAmong(index, message) && candidatesFor(index) <= losses.get(index).count) {
         return false;
       }
     }
     return true;
   }
 
-  private long undeliveredBefore(int move) {
-    return sites.stream().flatMap(it -> it.inbox.stream()).filter(it -> it.number < move).count();
+  private boolean mayBeAmong(int index, LibraryAction message) {
+    return message.number < losses.get(index).before && index >= message.lossesSurvived;
+  }
+
+  private long candidatesFor(int index) {
+    return sites.stream()
+        .flatMap(it -> it.inbox.stream())
+        .filter(it -> mayBeAmong(index, it))
+        .count();
+  }
+
+  /** A copy shows that a message has not been lost so far. */
+  void noteCopyOf(LibraryAction message) {
+    message.lossesSurvived = losses.size();
   }
 
   LibraryAction urgentAt(int node) {

@@ -47,6 +47,9 @@ final class LibraryAction {
   /** The search will never deliver it. That is no step: a lost message is one that is very late. */
   boolean lost;
 
+  /** How often constraints had forced losses when a copy of this message last arrived. */
+  int lossesSurvived;
+
   private String text;
 
   LibraryAction(int number, Kind kind, int node, int from, Object what) {

@@ -100,6 +100,7 @@ final class SimulatedNode {
       }
       case COPY -> {
         execution.spend(Limit.DUPLICATES);
+        execution.noteCopyOf(libraryAction.twin);
         life.node.receive(libraryAction.from, libraryAction.what);
       }
       case REQUEST -> libraryAction.action.run();
