@@ -13,12 +13,14 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -262,5 +264,41 @@ class IdentityTest {
   void anIteratorIsRefusedByItsField() {
     assertThat(between(Idle::new, Scripted::new).run(OPTIONS).report())
         .contains("The field Scripted.script holds");
+  }
+
+  private static Check comparing(BiPredicate<String, String> test) {
+    return busThat(_ -> Require.that(test.test("a", "a"), "it holds"));
+  }
+
+  private static void assertAllowed(List<BiPredicate<String, String>> tests) {
+    Result result = comparing((a, b) -> tests.stream().allMatch(it -> it.test(a, b))).run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
+  @Test
+  @SuppressWarnings("ReferenceEquality") // That is what is tested.
+  void aComparatorMayBeALambda() {
+    Comparator<String> order = (a, b) -> a == b ? 0 : Integer.compare(a.length(), b.length());
+    assertAllowed(List.of((a, b) -> order.compare(a, b) == 0));
+  }
+
+  @Test
+  @SuppressWarnings({"ReferenceEquality", "AssignmentExpression"}) // That is what is tested.
+  void theUsualShortcutsAreAllowed() {
+    List<String> list = List.of("a");
+    assertAllowed(
+        List.of(
+            (a, b) -> {
+              String key;
+              return (key = a) == b || b.equals(key);
+            },
+            (a, b) -> {
+              String[] keys = {b};
+              return keys[0] == a || keys[0].equals(a);
+            },
+            (a, _) -> list.get(0) == a || list.get(0).equals(a),
+            (a, _) -> a == "a" || a.equals("a"),
+            (a, b) -> a == b || (a != null && a.equalsIgnoreCase(b)),
+            (a, b) -> a == b || a.compareTo(b) == 0));
   }
 }
