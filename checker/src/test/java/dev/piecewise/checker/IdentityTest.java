@@ -301,4 +301,28 @@ class IdentityTest {
             (a, b) -> a == b || (a != null && a.equalsIgnoreCase(b)),
             (a, b) -> a == b || a.compareTo(b) == 0));
   }
+
+  @Test
+  @SuppressWarnings("ReferenceEquality") // That is what is tested.
+  void aShortcutMustGoOnAsEqualsDoes() {
+    assertThat(violationOf(comparing((a, b) -> a == b || !a.equals(b))).promise())
+        .contains("compares two equal values");
+    assertAllowed(
+        List.of(
+            (a, b) -> {
+              if (a == b) {
+                return true;
+              }
+              return a.equals(b);
+            },
+            (a, b) -> {
+              if (a == b) {
+                return true;
+              }
+              boolean equal = a.equals(b);
+              return equal;
+            },
+            (a, b) -> a == b || a.compareTo(b) >= 0,
+            (a, b) -> !(a != b && !a.equals(b))));
+  }
 }

@@ -17,6 +17,8 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
@@ -33,6 +35,23 @@ final class HarmlessComparisons {
   /** What these methods return for equal values. */
   private static final Map<String, Integer> WHEN_EQUAL =
       Map.of("equals", 1, "equalsIgnoreCase", 1, "compareTo", 0);
+
+  private static final Map<Opcode, List<Integer>> SIGNS_THAT_JUMP =
+      Map.of(
+          Opcode.IFEQ, List.of(0),
+          Opcode.IFNE, List.of(-1, 1),
+          Opcode.IFLT, List.of(-1),
+          Opcode.IFLE, List.of(-1, 0),
+          Opcode.IFGT, List.of(1),
+          Opcode.IFGE, List.of(0, 1));
+
+  private static final Set<Opcode.Kind> ENDS =
+      Set.of(
+          Opcode.Kind.BRANCH,
+          Opcode.Kind.LOOKUP_SWITCH,
+          Opcode.Kind.TABLE_SWITCH,
+          Opcode.Kind.RETURN,
+          Opcode.Kind.THROW_EXCEPTION);
 
   private final ClassModel type;
   private final MethodModel method;
@@ -79,11 +98,70 @@ final class HarmlessComparisons {
     for (int at = branch + 1; at < end && !operands.isEmpty(); at++) {
       if (instructions.get(at) instanceof InvokeInstruction call
           && WHEN_EQUAL.containsKey(call.name().stringValue())
-          && operandsOf(at).equals(operands)) {
+          && operandsOf(at).equals(operands)
+          && deedsFrom(at + 1, WHEN_EQUAL.get(call.name().stringValue()))
+              .equals(deedsFrom(whenSame(branch), null))) {
         return true;
       }
     }
     return false;
+  }
+
+  private int whenSame(int branch) {
+    var jump = (BranchInstruction) instructions.get(branch);
+    return jump.opcode() == Opcode.IF_ACMPEQ ? places.get(jump.target()) : branch + 1;
+  }
+
+  /**
+   * What the code does from some place on, until it ends or its way depends on something unknown.
+   *
+   * @param pushed the number on top of the operand stack, or null if none is known
+   */
+  private List<Object> deedsFrom(int start, Integer pushed) {
+    var deeds = new ArrayList<Object>();
+    var locals = new HashMap<Integer, Integer>();
+    var seen = new BitSet();
+    Integer top = pushed;
+    int at = start;
+    while (at < instructions.size() && !seen.get(at)) {
+      seen.set(at);
+      Instruction instruction = instructions.get(at++);
+      if (instruction instanceof BranchInstruction jump && jump.opcode() == Opcode.GOTO) {
+        at = places.get(jump.target());
+      } else if (top != null
+          && instruction instanceof BranchInstruction jump
+          && SIGNS_THAT_JUMP.containsKey(jump.opcode())) {
+        at =
+            SIGNS_THAT_JUMP.get(jump.opcode()).contains(Integer.signum(top))
+                ? places.get(jump.target())
+                : at;
+        top = null;
+      } else if (instruction instanceof StoreInstruction store) {
+        locals.put(store.slot(), top);
+        top = null;
+      } else {
+        if (top != null) {
+          deeds.add(top);
+        }
+        top = numberPushedBy(instruction, locals);
+        if (ENDS.contains(instruction.opcode().kind())) {
+          deeds.add(instruction.opcode());
+          break;
+        } else if (top == null && !(instruction instanceof LoadInstruction)) {
+          deeds.add(instruction.toString());
+        }
+      }
+    }
+    return deeds;
+  }
+
+  private static Integer numberPushedBy(Instruction instruction, Map<Integer, Integer> locals) {
+    return switch (instruction) {
+      case LoadInstruction load -> locals.get(load.slot());
+      case ConstantInstruction constant when constant.constantValue() instanceof Integer number ->
+          number;
+      default -> null;
+    };
   }
 
   /** In {@code if (next != current) current = next;} either way ends with an equal value. */
