@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -324,5 +325,26 @@ class IdentityTest {
             },
             (a, b) -> a == b || a.compareTo(b) >= 0,
             (a, b) -> !(a != b && !a.equals(b))));
+  }
+
+  @Test
+  void compareAndSetComparesByIdentityToo() {
+    Check check = comparing((a, b) -> new AtomicReference<>(a).compareAndSet(b, "next"));
+    assertThat(violationOf(check).promise()).contains("compares two equal values");
+  }
+
+  @Test
+  @SuppressWarnings("UnnecessaryAsync") // That is what is tested.
+  void butItMayExpectWhatItHasJustRead() {
+    assertAllowed(
+        List.of(
+            (a, b) -> {
+              var held = new AtomicReference<>(a);
+              String seen = held.get();
+              return held.compareAndSet(seen, seen + b);
+            },
+            (a, b) -> new AtomicReference<>(a).updateAndGet(it -> it + b).equals("aa"),
+            (a, _) -> new AtomicReference<String>().compareAndSet(null, a),
+            (_, _) -> new AtomicReference<>(Verdict.SAMPLED).compareAndSet(Verdict.SAMPLED, null)));
   }
 }

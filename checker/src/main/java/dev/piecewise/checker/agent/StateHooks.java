@@ -10,18 +10,24 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The hooks of one method for what no copy of a state holds: static fields, and the identity of
  * values. It is given the method's elements in order.
  */
 final class StateHooks {
+  private static final Pattern SWAPS = Pattern.compile("(weakC|c)ompareAnd\\w+");
+  private static final Pattern READS = Pattern.compile("get(Plain|Opaque|Acquire)?");
+
   private final List<Instruction> instructions = new ArrayList<>();
   private final Map<Label, Integer> places = new HashMap<>();
   private final HarmlessComparisons harmless;
@@ -60,7 +66,13 @@ final class StateHooks {
   /** Writes the hook that goes before the method's next element, if it has one. */
   void before(CodeBuilder code, CodeElement element) {
     Trap trap = element instanceof Instruction && !instructions.isEmpty() ? trapAt(next++) : null;
-    if (trap == Trap.COMPARES) {
+    if (trap == Trap.COMPARES && element instanceof InvokeInstruction swap) {
+      // Above the reference, the expected value and the new one go the expected and the held one.
+      code.dup_x2().pop().dup2_x1().swap();
+      trap.tellUnlessEnum(
+          code.invokevirtual(
+              swap.owner().asSymbol(), "get", MethodTypeDesc.of(ConstantDescs.CD_Object)));
+    } else if (trap == Trap.COMPARES) {
       trap.tellUnlessEnum(code.dup2());
     } else if (trap != null && element instanceof FieldInstruction access) {
       String name =
@@ -78,6 +90,8 @@ final class StateHooks {
     Opcode opcode = instruction.opcode();
     if (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE) {
       return harmless.include(at) ? null : Trap.COMPARES;
+    } else if (callsAtomicReference(instruction, SWAPS)) {
+      return followsARead(at) ? null : Trap.COMPARES;
     } else if (opcode == Opcode.PUTSTATIC) {
       return isUsers((FieldInstruction) instruction) ? Trap.WRITES_STATIC : null;
     }
@@ -87,6 +101,22 @@ final class StateHooks {
             && isUsers(read)
         ? Trap.READS_STATIC
         : null;
+  }
+
+  private static boolean callsAtomicReference(Instruction instruction, Pattern names) {
+    return instruction instanceof InvokeInstruction call
+        && call.owner().name().equalsString("java/util/concurrent/atomic/AtomicReference")
+        && names.matcher(call.name().stringValue()).matches();
+  }
+
+  /** A method that has read a reference is taken to expect the very object that it read. */
+  private boolean followsARead(int swap) {
+    for (Instruction earlier : instructions.subList(0, swap)) {
+      if (callsAtomicReference(earlier, READS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Compilers and coverage tools mark their own fields with a dollar sign. */
