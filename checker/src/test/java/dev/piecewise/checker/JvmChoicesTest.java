@@ -31,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -193,6 +194,10 @@ class JvmChoicesTest {
                 "a parallel stream",
                 () -> IntStream.of(0, 1).parallel().findAny().orElseThrow(),
                 "IntStream.parallel"),
+            machine(
+                "a stream that is made parallel",
+                () -> StreamSupport.stream(List.of(0).spliterator(), true).findAny().orElseThrow(),
+                "StreamSupport.stream"),
             machine(
                 "the start of a century",
                 () ->

@@ -13,6 +13,8 @@ enum JdkCalls {
   PURE,
   /** A clock, a generator or a thread, which two calls in one JVM would not find alike either. */
   VOLATILE,
+  /** It makes a stream, which is parallel if its last argument says so. */
+  VOLATILE_IF_TRUE,
   UNKNOWN,
   HASH,
   HASH_OF_ELEMENTS,
@@ -96,6 +98,8 @@ enum JdkCalls {
         || call.startsWith("java/util/Arrays.hashCode([L")
         || call.startsWith("java/util/Arrays.deepHashCode(")) {
       return HASH_OF_ELEMENTS;
+    } else if (call.startsWith("java/util/stream/StreamSupport.")) {
+      return VOLATILE_IF_TRUE;
     } else if (REFLECTIVE_CALLS.matcher(call).lookingAt()) {
       return REFLECTION;
     } else if (VOLATILE_CALLS.matcher(call).lookingAt()) {

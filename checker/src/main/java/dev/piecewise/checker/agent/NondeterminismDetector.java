@@ -253,7 +253,11 @@ public final class NondeterminismDetector {
         }
       }
       case READS_IN_THE_JDK -> readsVolatile(null);
-      case CALLS_VOLATILE -> readsVolatile((String) subject);
+      case CALLS_VOLATILE -> {
+        if (detail == null || (Boolean) detail) {
+          readsVolatile((String) subject);
+        }
+      }
       case CALLS_UNKNOWN -> reportUnknown((String) subject);
       case REFLECTS -> reflects(subject);
       case USES_CLASS -> uses((Class<?>) subject, (String) detail);

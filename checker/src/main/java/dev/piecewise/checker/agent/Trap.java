@@ -34,7 +34,10 @@ enum Trap {
   DRAWS,
   /** The JDK reads a clock or entropy. */
   READS_IN_THE_JDK,
-  /** User code calls the method that the subject names, which is {@link JdkCalls#VOLATILE}. */
+  /**
+   * User code calls the method that the subject names, which is {@link JdkCalls#VOLATILE} unless
+   * the detail is false.
+   */
   CALLS_VOLATILE,
   /** The same for one that is {@link JdkCalls#UNKNOWN}. */
   CALLS_UNKNOWN,

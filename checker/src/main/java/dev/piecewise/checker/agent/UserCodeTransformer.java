@@ -20,6 +20,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
 import java.util.HashSet;
@@ -122,6 +123,11 @@ final class UserCodeTransformer implements ClassFileTransformer {
     switch (kind) {
       case PURE, REFLECTION -> {}
       case VOLATILE -> Trap.CALLS_VOLATILE.tell(code.ldc(label));
+      case VOLATILE_IF_TRUE -> {
+        var boxing = MethodTypeDesc.of(ConstantDescs.CD_Boolean, ConstantDescs.CD_boolean);
+        code.dup().invokestatic(ConstantDescs.CD_Boolean, "valueOf", boxing);
+        Trap.CALLS_VOLATILE.fire(code.ldc(label).swap()).pop();
+      }
       case UNKNOWN -> Trap.CALLS_UNKNOWN.tell(code.ldc(label));
       case IDENTITY_HASH -> hashes(Trap.HASHES_IDENTITY, code.ldc(label), caller);
       case HASH_OF_ELEMENTS -> hashes(Trap.HASHES_ELEMENTS, code.dup(), caller);
