@@ -170,8 +170,22 @@ class BeyondTheMachineTest {
     }
   }
 
+  @Test
+  void soIsOneOnAThreadThatInheritsNothing() {
+    Check check =
+        OrdinaryCodeTest.inALibrary(
+            () ->
+                haltOn(
+                    task -> Thread.ofPlatform().inheritInheritableThreadLocals(false).start(task)));
+    Result result = check.run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
   private static String haltElsewhere(boolean pooled) throws InterruptedException {
-    Executor executor = pooled ? ForkJoinPool.commonPool() : task -> new Thread(task).start();
+    return haltOn(pooled ? ForkJoinPool.commonPool() : task -> new Thread(task).start());
+  }
+
+  private static String haltOn(Executor executor) throws InterruptedException {
     var ended = new CountDownLatch(1);
     var _ =
         CompletableFuture.runAsync(() -> Runtime.getRuntime().halt(0), executor)

@@ -10,8 +10,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
  * watched. Such a thread may serve any check, so all that are running are told.
  */
 public final class ExitGuard implements AutoCloseable {
-  private static final InheritableThreadLocal<Boolean> OF_CHECKED_CODE =
-      new InheritableThreadLocal<>();
+  private static final WeakIdentitySet OF_CHECKED_CODE = new WeakIdentitySet();
   private static final Set<ExitGuard> OPEN = ConcurrentHashMap.newKeySet();
 
   /** A thread may outlive its check. */
@@ -28,16 +27,19 @@ public final class ExitGuard implements AutoCloseable {
     return guard;
   }
 
-  /** Marks the threads that this one makes, and those that they make. */
-  static void coverDescendants() {
-    OF_CHECKED_CODE.set(true);
+  /** Marks the threads that watched ones make, and those that they make. */
+  static void onNewThread(Object thread) {
+    Thread maker = Thread.currentThread();
+    if (maker instanceof WatchedThread || OF_CHECKED_CODE.contains(maker)) {
+      OF_CHECKED_CODE.add(thread);
+    }
   }
 
   static void onExit() {
     boolean covered =
         Thread.currentThread() instanceof ForkJoinWorkerThread
             ? !OPEN.isEmpty()
-            : wasEverOpen && OF_CHECKED_CODE.get() != null;
+            : wasEverOpen && OF_CHECKED_CODE.contains(Thread.currentThread());
     if (covered) {
       CallStack stack = CallStack.now();
       if (stack.isUsers()) {

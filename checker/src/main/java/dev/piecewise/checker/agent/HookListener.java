@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
  */
 final class HookListener extends Hooks {
   private static final int EXITS = Trap.EXITS.ordinal();
+  private static final int MAKES_THREAD = Trap.MAKES_THREAD.ordinal();
 
   private HookListener() {}
 
@@ -22,7 +23,9 @@ final class HookListener extends Hooks {
 
   @Override
   protected Object onTrap(Object subject, Object detail, int trap) {
-    if (Thread.currentThread() instanceof WatchedThread thread) {
+    if (trap == MAKES_THREAD) {
+      ExitGuard.onNewThread(subject);
+    } else if (Thread.currentThread() instanceof WatchedThread thread) {
       return thread.detector.onTrap(subject, detail, trap);
     } else if (trap == EXITS) {
       ExitGuard.onExit();

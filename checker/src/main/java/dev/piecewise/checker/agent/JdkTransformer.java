@@ -108,6 +108,8 @@ final class JdkTransformer implements ClassFileTransformer {
               code -> Trap.HASHES.tell(code.aload(2))),
           onThis("lang/Runtime", "(exit|halt)\\(", Trap.EXITS),
           new Hook(
+              "java/lang/Thread", "<init>", true, code -> Trap.MAKES_THREAD.tell(code.aload(0))),
+          new Hook(
               "java/util/Random",
               "<init>\\(\\)",
               true,

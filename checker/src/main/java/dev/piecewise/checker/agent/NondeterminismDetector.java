@@ -261,6 +261,7 @@ public final class NondeterminismDetector {
       case CALLS_UNKNOWN -> reportUnknown((String) subject);
       case REFLECTS -> reflects(subject);
       case USES_CLASS -> uses((Class<?>) subject, (String) detail);
+      case MAKES_THREAD -> throw new AssertionError("a new thread is only marked");
       case STREAMS -> throw new AssertionError("a stream is replaced, not judged");
     }
   }

@@ -43,6 +43,8 @@ enum Trap {
   CALLS_UNKNOWN,
   /** The JVM is about to be ended. */
   EXITS,
+  /** The subject is a new thread. */
+  MAKES_THREAD,
   /** User code compares the subject and the detail, which may be values, with {@code ==}. */
   COMPARES,
   /** User code has read the subject from the static field that the detail names. */

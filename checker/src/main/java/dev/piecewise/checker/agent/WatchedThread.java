@@ -18,12 +18,6 @@ public class WatchedThread extends Thread {
     setDaemon(true);
   }
 
-  @Override
-  public void run() {
-    ExitGuard.coverDescendants();
-    super.run();
-  }
-
   /**
    * What is equal for two objects just if they are alike in all that they hold. Null if that cannot
    * be told.
