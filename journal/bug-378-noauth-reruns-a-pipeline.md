@@ -12,7 +12,7 @@
 | Renewing every client's login | The guide promises that `off` and `reset` end them |
 | Another word than `-NOAUTH` | A client that fetches new passwords would keep its dead connections for ever |
 
-**What is left.** It still resends if it gets `-NOAUTH` and can log in before its retries end: if the user is turned on or made again within those seconds, or a credential provider has the new password. The safe settings prevent that.
+**What is left.** It still resends if it gets `-NOAUTH` and can log in before its retries end: if the user is turned on or made again within those seconds, or a credential provider has the new password. The safe settings prevent that. `user-off-and-on-runs-twice.py` shows it, and is expected to fail.
 
 **Cost.** A node keeps each connection's password in memory.
 

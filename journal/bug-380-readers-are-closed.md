@@ -8,6 +8,6 @@
 
 **Cost.** On a crowded node, large replies go in steps of about 1 MiB.
 
-**What remains.** By that arithmetic, some 150 such readers at once still fill the default heap's share, and one is closed. That was not tried.
+**What remains.** By that arithmetic, some 150 such readers at once still fill the default heap's share, and one is closed. `many-readers-run-twice.py` shows it with 400, and is expected to fail.
 
 **Test.** `ClientTimerTest.onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies`.

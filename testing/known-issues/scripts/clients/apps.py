@@ -28,3 +28,23 @@ class Program:
     def ask(self, *words, limit=90):
         self.tell(*words)
         return self.line(limit)
+
+
+def pipeline_as_redis_py(pieces, login=(), between=lambda: None, before_retry=lambda: None, read_seconds=0):
+    """Stands in for default redis-py: it writes all, then reads, and begins again after a broken connection or NOAUTH. None means that it raised."""
+    for attempt in range(4):
+        client, replies = Client(0, 30), []
+        if client.many([*login, ("CLIENT", "SETINFO", "LIB-NAME", "redis-py")])[-1] == "OK":
+            try:
+                for index, piece in enumerate(pieces):
+                    if index and not attempt: between()
+                    client.s.sendall(b"".join(encode(*command) for command in piece))
+                for _ in range(sum(map(len, pieces))):
+                    if client.f.peek(1)[:1] == b"I": return None  # The line that is not RESP.
+                    replies.append(str(client.read())[:40])
+                    if replies[-1].startswith("-NOAUTH"): raise OSError(replies[-1])
+                    time.sleep(read_seconds)
+                return replies
+            except OSError: pass
+            finally: client.f.close(); client.s.close()
+        if not attempt: before_retry()
