@@ -113,6 +113,9 @@ public final class Network implements AutoCloseable {
   private Admission admission = Admission.EVERY_PEER;
   private volatile long nextComplaintNanos = System.nanoTime();
 
+  /** Null until it is bound. */
+  private volatile Channel acceptor;
+
   public Network(Settings settings, Codec codec, Listener listener) {
     this.settings = settings;
     this.codec = codec;
@@ -220,6 +223,7 @@ public final class Network implements AutoCloseable {
                   address.getHostString(), address.getPort(), Transport.explain(bound.cause())),
           bound.cause());
     }
+    acceptor = bound.channel();
     threads.forEach(thread -> thread.repeat(TICK, () -> tick(thread)));
   }
 
@@ -310,6 +314,10 @@ public final class Network implements AutoCloseable {
   /** The attached loops must have ended. */
   @Override
   public void close() {
+    // A loop that is shutting down still accepts connections, but cannot register them.
+    if (acceptor != null && acceptor.isOpen()) {
+      acceptor.close().awaitUninterruptibly();
+    }
     networkThread().loop().parent().shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     peers.values().forEach(peer -> threads.forEach(thread -> peer.linkOf(thread).dropWaiting()));
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +74,24 @@ class PeerConnectionTest implements Network.Listener {
   void close() {
     network.close();
     assertThat(failures).isEmpty();
+  }
+
+  /** Otherwise a peer that dials just then is logged with a stack trace. */
+  @Test
+  void theLoopIsNotShutDownWhileItStillListens() throws InterruptedException {
+    var loop = network.networkThread().loop();
+    var held = new CompletableFuture<Boolean>();
+    loop.execute(held::join);
+    Thread closer = Thread.ofPlatform().start(network::close);
+    try {
+      while (closer.getState() != Thread.State.WAITING) {
+        Thread.onSpinWait();
+      }
+      assertThat(loop.isShuttingDown()).isFalse();
+    } finally {
+      held.complete(true);
+      closer.join();
+    }
   }
 
   @Test
