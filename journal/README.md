@@ -187,6 +187,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [An hour](hour.md) | Nothing decayed at 22,000 a second, outside the limits | |
 | [A copy takes the witness](copy-takes-the-witness.md) | `recover` refuses to give it another | |
 | [Two recoveries at once](two-recoveries-at-once.md) | At most one goes on | |
+| [An orderly stop logged a stack trace](stop-logs-a-stack-trace.md) | The peers' listener closes before its loop | |
 | [What the fixes cost](cost-of-the-fixes.md) | 19% more CPU, and a much longer p99 | [against-d98a959a](against-d98a959a.md) |
 | [What the witness and dated ids cost](cost-of-the-witness.md) | No CPU that showed. The waits settle nothing | |
 | [The new commit path against d98a959a](against-d98a959a.md) | It takes half the CPU, but stalls spoil every rate | [towards-40000](towards-40000.md) |
@@ -240,7 +241,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B13 | [Copies of machines behaved differently from the machines](bug-13-copies-that-behave-differently.md) | Fixed |
 | B14 | [Of two checks with one name, the second never ran](bug-14-two-checks-with-one-name.md) | Fixed |
 | B15 | [A peer was forgotten while its older connection was open](bug-15-forgotten-peer.md) | Fixed |
-| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed by [generations](generations.md) |
+| B16 | [A folder from an abandoned history erased live replicas](bug-16-abandoned-history.md) | Fixed by [generations](generations.md), unless the witness goes back too (B243) |
 | B17 | [Nodes that were declared lost woke up, and the survivors lost new writes](bug-17-lost-nodes-wake.md) | Fixed |
 | B18 | [Writes that were acknowledged during `recover` were lost](bug-18-writes-during-recover.md) | Fixed |
 | B19 | [The old disk of a former sole member took over](bug-19-former-sole-member.md) | Fixed |
@@ -393,7 +394,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
 | B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
 | B254 | [An edit outlived its request](bug-254-edit-outlives-its-request.md) | Fixed |
-| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed |
+| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed, but for rare cursors of a replaced secret |
 | B256 | [A range started again](bug-256-range-starts-over.md) | Fixed |
 | B257 | [`keys` gave arbitrary keys](bug-257-keys-not-the-first.md) | Fixed |
 | B258 | [`DECLINED` named an operation that was not false](bug-258-large-receipts.md) | Fixed |
@@ -449,7 +450,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B308 | [States that differed in a record's identity were merged](bug-308-identity-of-records.md) | Fixed |
 | B309 | [A pass outlived an edit of an XML file, or one with an old time stamp](bug-309-edits-not-seen.md) | Fixed |
 | B310 | [`replay` passed while the bug was there](bug-310-replay-passes-a-bug.md) | Fixed |
-| B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed |
+| B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed, but for large fields |
 | B312 | [`SearchingValidator` failed a correct recording](bug-312-mapping-ignored.md) | Fixed |
 | B313 | [An endless timer crashed `check`, and an iterator got a false report](bug-313-endless-timer-and-iterator.md) | Fixed |
 | B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Fixed in part |
@@ -485,7 +486,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Fixed |
 | B345 | [An idle cluster refused part of a batch of large values](bug-345-large-values-refused.md) | Fixed |
 | B346 | [A client that opened with PING was taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Fixed |
-| B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Fixed |
+| B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Narrowed; the rest is B372 |
 | B348 | [The Java client's read of a free key starved](bug-348-a-free-key-starves.md) | Fixed |
 | B349 | [A pipelined `SETUSER` revived a deleted user](bug-349-pipelined-grant.md) | Fixed |
 | B350 | [`acl` took a name that the locale had garbled](bug-350-garbled-user-name.md) | Fixed |
@@ -493,7 +494,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B352 | [`recover --witness` took the users of a drill](bug-352-users-of-a-drill.md) | Fixed |
 | B353 | [Five small `MULTI`s in doubt stopped a healthy shard](bug-353-patches-in-doubt-fill-a-shard.md) | Fixed |
 | B354 | [A late failover after `recover` ends the feed](bug-354-a-forgotten-mark-ends-the-feed.md) | Fixed |
-| B355 | [A very long Redisson batch ran several times](bug-355-redisson-reads-refusals-slowly.md) | Fixed |
+| B355 | [A very long Redisson batch ran several times](bug-355-redisson-reads-refusals-slowly.md) | Fixed, unless the client stalls |
 | B356 | [A change of users during `recover` revived a deleted user](bug-356-change-during-recover.md) | Fixed |
 | B357 to B359, and B363 to B365 | [Faults in the first fix of B311](bug-311-exit-and-static-state.md) | Fixed |
 | B360 and B366 | [Faults in the first fix of B308](bug-308-identity-of-records.md) | Fixed; B366 in part |
@@ -504,7 +505,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
 | B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed |
 | B371 | [`witness` returned before the new witness could vouch for any disk](bug-371-a-new-witness-without-marks.md) | Fixed |
-| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Fixed |
+| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Narrowed |
 | B373 | [A slow share and one stopped node refused everything](bug-373-slow-share-defeats-resume.md) | Fixed |
 | B374 | [The Java client denied a committed id](bug-374-java-client-denies-an-own-id.md) | Fixed |
 | B375 | [`MULTI`s of `COMMAND` stalled a node](bug-375-queued-commands-stall-a-node.md) | Fixed, but not for `INCRBYFLOAT` |
@@ -527,3 +528,14 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B442 | [Shortening a library's trace ignored `--time`](bug-442-shortening-without-a-limit.md) | Fixed |
 | B443 | [`check` skipped a plan in silence](bug-443-plan-skipped-in-silence.md) | Fixed |
 | B444 | [Each mutant that survived counted as an alarm](bug-444-probe-is-static-state.md) | Fixed |
+| B445 | [The gate passed a stage that was out of reach](bug-445-stage-reached-too-early.md) | Fixed |
+| B446 | [The gate took a goal for its namesake](bug-446-goals-with-one-name.md) | Fixed |
+| B447 | [The gate followed a run through a violation, and passed](bug-447-violation-on-a-kept-run.md) | Fixed |
+| B448 | [A remembered check did not bring its kept runs back](bug-448-remembered-check-keeps-no-runs.md) | Fixed |
+| B449 | [A small constant table made correct code a hang](bug-449-constant-table-slows-a-search.md) | Fixed |
+| B450 | [A library's lost message arrived as a copy](bug-450-lost-message-arrives-as-a-copy.md) | Fixed |
+| B451 | [Comparators and shortcuts on strings were violations](bug-451-shortcuts-on-strings-are-refused.md) | Fixed |
+| B452 | [`==` before `equals` passed though it told equal values apart](bug-452-any-equals-made-a-shortcut.md) | Fixed in part |
+| B453 | [`compareAndSet` told equal values apart unnoticed](bug-453-compare-and-set-by-identity.md) | Fixed in part |
+| B454 | [A parallel stream from `StreamSupport` was not refused](bug-454-parallel-stream-from-a-spliterator.md) | Fixed |
+| B455 | [An exit on a thread that inherits nothing ended `check` with 0](bug-455-exit-on-a-thread-that-inherits-nothing.md) | Fixed |

@@ -22,4 +22,4 @@ The exact cure is a move in two witnessed stages, copy and switch, in which newc
 It also needs a second order through the participant, the table and the log, and new traces for each stored run that has a move. It has not been built.
 To move one node at a time needs no row, but copies in series, and leaves two replicas in one zone or a move half undone.
 
-**Test.** `known-issues/run B197` runs [restart-waits-for-a-dead-newcomer.py](../testing/known-issues/scripts/restart-waits-for-a-dead-newcomer.py), which now has two dead newcomers and is expected to fail. `LocalRestartTest` has the case of one.
+**Test.** `known-issues/run B197` runs [restart-waits-for-a-dead-newcomer.py](../testing/known-issues/scripts/replication/restart-waits-for-a-dead-newcomer.py), which now has two dead newcomers and is expected to fail. `LocalRestartTest` has the case of one.

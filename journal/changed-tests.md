@@ -1087,3 +1087,7 @@ An independent review read the changes to existing tests, checks, models, plante
 | `RestoreTest` pauses running nodes while it copies the witness, and `DamageTest` moves its obstacles | Races of the set-up. The faults and assertions are the same |
 | `RollingUpgradeTest`, `AbsurdPeerTest`, `BackupAudit`, `SecondJvmTest`, `LauncherTest`, `SecretTest`, `GenerationTest`, `WitnessStoreTest`, `DiskWatchdogTest`, `NodeLeaseTest` and the fixtures | They follow a version, a flag, a signature or a replaced mechanism |
 | Seven patches and three traces | They follow the code. Each trace has its check and its violation as before |
+
+## Not yet reviewed
+
+`OrderlyCloseTest` demands a clean close of a short pipeline of redis-py only after 5 s of silence (B372). That is stricter for safety, and `-INDOUBT` comes more often. The review's own changes have had no second reader either.
