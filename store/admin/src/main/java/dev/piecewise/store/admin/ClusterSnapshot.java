@@ -506,7 +506,7 @@ public record ClusterSnapshot(
 
   private Stream<Integer> guestsOf(int group) {
     return atlas.guests().stream()
-        .filter(it -> it.group() == group)
+        .filter(it -> it.group() == group && !it.learner())
         .map(TopologyReport.Guest::node);
   }
 

@@ -196,7 +196,7 @@ final class ChangeValidator {
     if (tasks.active().size() >= settings.mostPlannedTasks(chart()) + settings.mostTasks() / 2) {
       return new Later();
     }
-    topologyStore.put(withTask);
+    topologyStore.putTask(withTask);
     return new Begun(Optional.of(withTask.id()));
   }
 

@@ -206,6 +206,17 @@ final class DirectoryLeader {
         .ifPresent(users -> context.send(UserProtocol.replicaAt(context.self().node()), users));
   }
 
+  void hear(DirectoryProtocol.ClusterVersion version) {
+    topologyStore.use(version);
+  }
+
+  void hear(DirectoryProtocol.CaughtUp answer, Context context) {
+    if (mayChange()) {
+      reshardingExecutor.endCopy(answer.epoch(), context);
+      topologyStore.flush(context);
+    }
+  }
+
   void hear(DirectoryProtocol.StrayTables strays) {
     nodeLiveness.noteTablesOf(strays.groups());
   }

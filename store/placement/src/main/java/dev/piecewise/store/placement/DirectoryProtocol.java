@@ -227,6 +227,22 @@ public final class DirectoryProtocol {
     }
   }
 
+  /** From the directory, for the leader of a group whose move of this epoch is copying. */
+  public record CatchUp(int group, long epoch) implements ToNodeAgent {}
+
+  /** That leader's answer, which its host passes on. */
+  public record CaughtUp(long epoch) implements ToNodeAgent, ToDirectory {}
+
+  /** The version that a node may use. Its host passes it on while the node leads the directory. */
+  public record ClusterVersion(int number) implements ToNodeAgent, ToDirectory {
+    public static final ClusterVersion FIRST = new ClusterVersion(1);
+    public static final ClusterVersion STAGED_MOVES = new ClusterVersion(2);
+
+    boolean stagesMoves() {
+      return number >= STAGED_MOVES.number;
+    }
+  }
+
   /**
    * Shows that a shard's leader and a newcomer of its move reach each other. Each host passes it to
    * the first of the rest of its route, and the last returns it to the directory.

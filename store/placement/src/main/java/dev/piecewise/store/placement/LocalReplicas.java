@@ -194,10 +194,17 @@ final class LocalReplicas {
     if (group.id() == ReplicaGroup.DIRECTORY) {
       electors.removeAll(deadDirectoryGuest.stream().toList());
     }
-    return group.destination().containsAll(electors)
-        ? new ReplicaLifecycle.ListedInTopology(group.membersEpoch(), electors)
-        : new ReplicaLifecycle.ListedInTopology(
-            group.membersEpoch(), electors, group.epoch(), group.destination());
+    return new ReplicaLifecycle.ListedInTopology(
+        group.membersEpoch(), electors, group.departures());
+  }
+
+  /** A request that the topology has overtaken is dropped. */
+  void passOn(DirectoryProtocol.CatchUp request, Topology topology, Context context) {
+    topology
+        .group(request.group())
+        .filter(it -> it.epoch() == request.epoch() && it.isCopying() && isStaying(it.id()))
+        .map(it -> new ReplicaLifecycle.CatchUp(it.destination(), it.epoch()))
+        .ifPresent(notice -> context.send(tenant(request.group(), context), notice));
   }
 
   void evict(Topology topology, Context context) {

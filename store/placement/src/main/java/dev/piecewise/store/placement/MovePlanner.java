@@ -77,7 +77,7 @@ final class MovePlanner {
       if (next.isEmpty()) {
         return;
       }
-      topologyStore.put(next.get());
+      topologyStore.putTask(next.get());
     }
   }
 

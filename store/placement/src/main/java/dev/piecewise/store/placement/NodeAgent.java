@@ -141,16 +141,32 @@ public final class NodeAgent implements Machine<Object> {
   /** The one that was reported to at the last tick. */
   private int reportedTo = DirectoryProtocol.HEARSAY;
 
+  private DirectoryProtocol.ClusterVersion version;
+
   public NodeAgent(Setting setting, PlacementSettings settings) {
+    this(setting, settings, DirectoryProtocol.ClusterVersion.FIRST);
+  }
+
+  private NodeAgent(
+      Setting setting, PlacementSettings settings, DirectoryProtocol.ClusterVersion version) {
     this.setting = setting;
     this.settings = settings;
+    this.version = version;
   }
 
   /** Takes the setting anew at each start. */
   public static Blueprint blueprint(
       IntFunction<Setting> settingOfNode, PlacementSettings settings) {
+    return blueprint(settingOfNode, settings, DirectoryProtocol.ClusterVersion.FIRST);
+  }
+
+  /** The same for hosts that need not be told of this version. */
+  public static Blueprint blueprint(
+      IntFunction<Setting> settingOfNode,
+      PlacementSettings settings,
+      DirectoryProtocol.ClusterVersion version) {
     return new Blueprint(
-        INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings));
+        INTERFACES, self -> new NodeAgent(settingOfNode.apply(self.node()), settings, version));
   }
 
   /** The disk of a node's host in a new cluster. */
@@ -289,6 +305,9 @@ public final class NodeAgent implements Machine<Object> {
       case DirectoryProtocol.ReplaceDirectory _,
           DirectoryProtocol.OpenDirectory _,
           DirectoryProtocol.RestoreTopology _ -> {}
+      case DirectoryProtocol.ClusterVersion raised -> version = raised;
+      case DirectoryProtocol.CatchUp request -> localReplicas.passOn(request, topology, context);
+      case DirectoryProtocol.CaughtUp answer -> tell(answer, context);
       case DirectoryProtocol.LoadReport load -> tell(load, context);
       case Placement.Ask ask -> tell(new DirectoryProtocol.ForwardedRequest(ask), context);
       case DirectoryProtocol.ReachabilityProbe reachabilityProbe
@@ -533,6 +552,9 @@ public final class NodeAgent implements Machine<Object> {
     }
     Optional<Long> unsure = sure ? Optional.empty() : Optional.of(context.incarnation());
     int self = context.self().node();
+    if (reportedTo == self && !version.equals(DirectoryProtocol.ClusterVersion.FIRST)) {
+      tell(version, context);
+    }
     List<Integer> kept = localReplicas.kept(topology, self);
     tell(
         new DirectoryProtocol.Heartbeat(

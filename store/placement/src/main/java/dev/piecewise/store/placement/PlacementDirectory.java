@@ -94,6 +94,8 @@ public final class PlacementDirectory implements Machine<Object> {
       case Witness.Reply reply -> directoryLeader.hear(reply, context);
       case DirectoryProtocol.ReadUsers read -> directoryLeader.hear(read, context);
       case DirectoryProtocol.RecallUsers(var users) -> directoryLeader.recall(users, context);
+      case DirectoryProtocol.ClusterVersion version -> directoryLeader.hear(version);
+      case DirectoryProtocol.CaughtUp answer -> directoryLeader.hear(answer, context);
       case DirectoryProtocol.LoadReport load -> directoryLeader.hear(load, context);
       case DirectoryProtocol.StrayTables strays -> directoryLeader.hear(strays);
       case DirectoryProtocol.FullTopology fullTopology ->

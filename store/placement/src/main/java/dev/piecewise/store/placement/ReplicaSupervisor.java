@@ -54,8 +54,13 @@ public final class ReplicaSupervisor implements Machine<Object> {
       case ReplicaLifecycle.ListedInTopology it ->
           context.send(
               context.self(Log.REPLICA),
-              new Log.ListedInTopology(
-                  it.membersEpoch(), it.hosts(), it.moveEpoch(), it.destination()));
+              new Log.ListedInTopology(it.membersEpoch(), it.hosts(), it.departures()));
+      case ReplicaLifecycle.CatchUp(var members, long epoch) ->
+          context.send(context.self(Log.REPLICA), new Log.CatchUp(members, epoch));
+      case Log.CaughtUp(long epoch) ->
+          context.send(
+              DirectoryProtocol.HOST.at(context.self().node()),
+              new DirectoryProtocol.CaughtUp(epoch));
       case ReplicaLifecycle.DiskRolledBack() ->
           context.send(context.self(Log.REPLICA), new Log.DiskRolledBack());
       case Log.RollbackStored() ->

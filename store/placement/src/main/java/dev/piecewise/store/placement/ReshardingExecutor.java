@@ -100,7 +100,10 @@ final class ReshardingExecutor {
         .allMatch(node -> nodeLiveness.isReady(node, replicaGroup.epoch()))) {
       return;
     }
-    if (replicaGroup.id() != ReplicaGroup.DIRECTORY) {
+    if (replicaGroup.isCopying()) {
+      var catchUp = new DirectoryProtocol.CatchUp(replicaGroup.id(), replicaGroup.epoch());
+      replicaGroup.hosts().forEach(node -> context.send(DirectoryProtocol.HOST.at(node), catchUp));
+    } else if (replicaGroup.id() != ReplicaGroup.DIRECTORY) {
       var move = new Resharding.Move(replicaGroup.epoch(), to, context.self(Resharding.DIRECTOR));
       tell(replicaGroup, move, context);
     } else if (ownMove != replicaGroup.epoch()) {
@@ -129,6 +132,16 @@ final class ReshardingExecutor {
           topologyStore.draft().group(sizeReport.shard()).ifPresent(this::founded);
     }
     return topologyStore.draft().tasks() < before;
+  }
+
+  void endCopy(long epoch, Context context) {
+    taskOf(epoch)
+        .filter(ReplicaGroup::isCopying)
+        .ifPresent(
+            move -> {
+              topologyStore.put(move.orderedFrom(topologyStore.draft().epoch() + 1));
+              context.mark("newcomers caught up");
+            });
   }
 
   void directoryMoved(long epoch, Context context) {
@@ -240,7 +253,7 @@ final class ReshardingExecutor {
             .or(() -> wayBackOf(replicaGroup))
             .ifPresent(
                 to -> {
-                  topologyStore.put(replicaGroup.aimedAt(to, deadGuestOf(replicaGroup)));
+                  topologyStore.putTask(replicaGroup.aimedAt(to, deadGuestOf(replicaGroup)));
                   context.mark("move aimed anew");
                 });
       }

@@ -202,7 +202,7 @@ final class RollbackDetector {
   }
 
   private Stream<Integer> awaitedOf(ReplicaGroup shard, Topology topology) {
-    return Stream.of(shard.members(), shard.destination())
+    return Stream.of(shard.members(), shard.ordered())
         .flatMap(voters -> awaitedAmong(topology.remaining(voters), shard.id()).stream());
   }
 

@@ -79,6 +79,7 @@ final class TopologyStore {
   private LoggedObservations observations;
   private long writes;
   private long confirmations;
+  private DirectoryProtocol.ClusterVersion version = DirectoryProtocol.ClusterVersion.FIRST;
 
   TopologyStore(long reign, Topology founding, List<Disk.Row> rows, PlacementSettings settings) {
     this.reign = reign;
@@ -243,6 +244,20 @@ final class TopologyStore {
   void put(ReplicaGroup replicaGroup) {
     long epoch = draft.epoch() + 1;
     put(new Topology(epoch, List.of(), List.of(replicaGroup.inEpoch(epoch))));
+  }
+
+  /** The same for a group with a new task or aim. A move has two stages if the version allows. */
+  void putTask(ReplicaGroup group) {
+    boolean isStaged =
+        version.stagesMoves() && group.task().orElseThrow() instanceof ReplicaGroup.Moving;
+    put(
+        isStaged
+            ? group.stagedAfter(draft.group(group.id()).orElseThrow(), draft.epoch() + 1)
+            : group);
+  }
+
+  void use(DirectoryProtocol.ClusterVersion latest) {
+    version = latest;
   }
 
   /** Takes a later topology, in which open requests may have ended. Their clients will ask anew. */

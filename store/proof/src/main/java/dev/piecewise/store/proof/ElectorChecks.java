@@ -42,20 +42,87 @@ final class ElectorChecks {
   private ElectorChecks() {}
 
   static List<Check> all() {
-    return List.of(duringARepair(), withoutASpare(), duringASplit(), directorysOwnMove());
+    return List.of(
+        duringARepair(),
+        withoutASpare(),
+        duringASplit(),
+        directorysOwnMove(),
+        twoDeadNewcomers("two-newcomers", SHARD),
+        twoDeadNewcomers("two-newcomers.directory", ReplicaGroup.DIRECTORY),
+        aimedAnew());
   }
 
   private static Check duringARepair() {
-    Stage dropped =
-        victimIsDead()
+    return check(
+        "repair",
+        sites(4, List.of(SPARE)),
+        List.of(),
+        List.of(SHARD),
+        List.of(VICTIM),
+        victimIsDropped());
+  }
+
+  /**
+   * B285. The directory gives the repair another aim, since it never heard that the first was met.
+   */
+  private static Check aimedAnew() {
+    Predicate<View> isUnrecorded = view -> groupOf(SHARD, view).members().contains(VICTIM);
+    Stage aimed =
+        victimIsDropped()
+            .then("the spare is dead", isUnrecorded.and(view -> dead(view).contains(SPARE)), DEATH)
             .then(
-                "the log has dropped the demoted member, and the topology has not",
-                view ->
-                    isMoving(view)
-                        && survivors(SHARD, view).allMatch(ElectorChecks::doesWithoutTheVictim)
-                        && survivors(SHARD, view).anyMatch(it -> it.members().includes(SPARE)),
+                "the move is aimed anew, and the log has demoted the spare",
+                isUnrecorded.and(
+                    view ->
+                        !groupOf(SHARD, view).destination().contains(SPARE)
+                            && survivors(SHARD, view)
+                                .allMatch(
+                                    it ->
+                                        it.members().isDemoted(SPARE) && doesWithoutTheVictim(it))),
                 ONWARDS);
-    return check("repair", 4, SPARE, List.of(), List.of(SHARD), List.of(VICTIM), dropped);
+    return check(
+        "aimed-anew",
+        sites(5, List.of(0)).stagingMoves(),
+        List.of(),
+        List.of(SHARD),
+        List.of(VICTIM, SPARE),
+        aimed);
+  }
+
+  /** B197. Both die while they copy, and the members then restart. */
+  private static Check twoDeadNewcomers(String name, int group) {
+    List<Integer> newcomers = List.of(SPARE, SPARE + 1);
+    Predicate<View> isCopying =
+        view ->
+            taskOf(group, view) instanceof ReplicaGroup.Moving && groupOf(group, view).epoch() == 1;
+    Stage abandoned =
+        new Stage("the move has begun", isCopying, ONWARDS)
+            .then("a newcomer is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH)
+            .then("so is the other", isCopying.and(view -> dead(view).equals(newcomers)), DEATH);
+    var move = new TopologyChange.Move(group, List.of(0, SPARE, SPARE + 1));
+    return store(
+            name, PlacementScenario.of(5, MEMBERS, List.of(MEMBERS)).stagingMoves(), List.of(move))
+        .finishes(
+            "the members serve, unless one has died too, or the newcomers had caught up",
+            view ->
+                !dead(view).equals(newcomers)
+                    || (taskOf(group, view) instanceof ReplicaGroup.Moving it
+                        && it.orders().isPresent()
+                        && newcomers.stream().allMatch(groupOf(group, view)::mayHaveVoted))
+                    || members(group, view).filter(ReplicaStatus::trusted).count()
+                        == MEMBERS.size())
+        .search(abandoned.before(RESTARTS));
+  }
+
+  private static Stage victimIsDropped() {
+    return victimIsDead()
+        .then(
+            "the log has dropped the demoted member, and the topology has not",
+            view ->
+                isMoving(view)
+                    && survivors(SHARD, view).allMatch(ElectorChecks::doesWithoutTheVictim)
+                    && survivors(SHARD, view).anyMatch(it -> it.members().includes(SPARE)),
+            ONWARDS);
   }
 
   private static Check withoutASpare() {
@@ -67,7 +134,13 @@ final class ElectorChecks {
         victimIsDead()
             .then("a repair has begun", isCopying, ONWARDS)
             .then("the spare is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
-    return check("no-spare", 4, 0, List.of(), List.of(SHARD), List.of(VICTIM, SPARE), abandoned);
+    return check(
+        "no-spare",
+        sites(4, List.of(0)),
+        List.of(),
+        List.of(SHARD),
+        List.of(VICTIM, SPARE),
+        abandoned);
   }
 
   /** The directory dies with the victim, so the topology shows the split for good. */
@@ -87,7 +160,8 @@ final class ElectorChecks {
                         .allMatch(ElectorChecks::doesWithoutTheVictim),
                 ONWARDS);
     var split = new TopologyChange.Split(SHARD, Optional.of(8192));
-    return check("split", 3, VICTIM, List.of(split), sides, List.of(VICTIM), demoted);
+    return check(
+        "split", sites(3, List.of(VICTIM)), List.of(split), sides, List.of(VICTIM), demoted);
   }
 
   /** The newcomer dies before the directory's log has it, and the members then restart. */
@@ -100,7 +174,7 @@ final class ElectorChecks {
         new Stage("the directory's move has begun", isCopying, ONWARDS)
             .then("the newcomer is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
     var move = new TopologyChange.Move(ReplicaGroup.DIRECTORY, List.of(0, 1, SPARE));
-    return store("directory", 4, MEMBERS, List.of(move))
+    return store("directory", sites(4, MEMBERS), List.of(move))
         .finishes(
             "the directory serves, unless a voter has died",
             view ->
@@ -110,11 +184,12 @@ final class ElectorChecks {
         .search(abandoned.before(RESTARTS));
   }
 
-  private static Check store(
-      String name, int nodes, List<Integer> directory, List<TopologyChange> changes) {
-    var sites =
-        new PlacementScenario(
-            PlacementScenario.of(nodes, directory, List.of(MEMBERS)).founding(), 1, 0);
+  private static PlacementScenario sites(int nodes, List<Integer> directory) {
+    return new PlacementScenario(
+        PlacementScenario.of(nodes, directory, List.of(MEMBERS)).founding(), 1, 0);
+  }
+
+  private static Check store(String name, PlacementScenario sites, List<TopologyChange> changes) {
     return Check.named("store.electors." + name)
         .of(ReshardingChecks.store(sites, PlacementScenario.CALM, RaftPieces.DEMOTING))
         .within(
@@ -126,13 +201,12 @@ final class ElectorChecks {
 
   private static Check check(
       String name,
-      int nodes,
-      int directory,
+      PlacementScenario sites,
       List<TopologyChange> changes,
       List<Integer> shards,
       List<Integer> bearable,
       Stage start) {
-    return store(name, nodes, List.of(directory), changes)
+    return store(name, sites, changes)
         .finishes(
             "the survivors serve, unless a voter or yet another node has died",
             view ->
@@ -194,8 +268,11 @@ final class ElectorChecks {
   }
 
   private static Stream<ReplicaStatus> directory(View view) {
-    return StoreScenario.started(view, ReplicaGroup.nameOf(ReplicaGroup.DIRECTORY), MEMBERS)
-        .stream()
+    return members(ReplicaGroup.DIRECTORY, view);
+  }
+
+  private static Stream<ReplicaStatus> members(int group, View view) {
+    return StoreScenario.started(view, ReplicaGroup.nameOf(group), MEMBERS).stream()
         .map(Replica::status);
   }
 
@@ -209,6 +286,10 @@ final class ElectorChecks {
 
   private static ReplicaGroup.Task taskOf(int group, View view) {
     return latest(view).group(group).flatMap(ReplicaGroup::task).orElse(null);
+  }
+
+  private static ReplicaGroup groupOf(int group, View view) {
+    return latest(view).group(group).orElseThrow();
   }
 
   private static Topology latest(View view) {

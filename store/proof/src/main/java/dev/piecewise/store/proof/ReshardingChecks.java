@@ -69,14 +69,20 @@ final class ReshardingChecks {
 
   static List<Check> checks() {
     return List.of(
-        promises("store.resharding", PlacementScenario.CALM).search(Search.deep(STORM, 40, 20_000)),
-        withInvariants(promises("whole.resharding", PlacementScenario.RESTLESS))
+        promises("store.resharding", SITES, PlacementScenario.CALM)
+            .search(Search.deep(STORM, 40, 20_000)),
+        promises("store.staged-moves.promises", SITES.stagingMoves(), PlacementScenario.CALM)
+            .reachesMark("newcomers caught up")
+            .search(Search.deep(STORM, 20, 20_000)),
+        progress("store.staged-moves.progress", SITES.stagingMoves())
+            .search(Search.deep(STORM, 12, 4_000)),
+        withInvariants(promises("whole.resharding", SITES, PlacementScenario.RESTLESS))
             .reachesMark("repair begun")
             .search(Search.deep(STORM, 12, 20_000))
             .control(),
         positions().search(Search.deep(STORM, 12, 20_000)),
-        progress("store.tidy-resharding").search(Search.deep(STORM, 12, 4_000)),
-        withInvariants(progress("whole.resharding-progress"))
+        progress("store.tidy-resharding", SITES).search(Search.deep(STORM, 12, 4_000)),
+        withInvariants(progress("whole.resharding-progress", SITES))
             .reachesMark("shard split", "shard moved")
             .search(Search.deep(STORM, 12, 5_000))
             .control());
@@ -98,10 +104,11 @@ final class ReshardingChecks {
         .toList();
   }
 
-  private static Check promises(String name, PlacementSettings.Patience patience) {
+  private static Check promises(
+      String name, PlacementScenario sites, PlacementSettings.Patience patience) {
     return check(
             name,
-            PlacementScenario.showingOnly(Placement.DESK, store(SITES, patience).and(clients())))
+            PlacementScenario.showingOnly(Placement.DESK, store(sites, patience).and(clients())))
         .refines(PlacementPieces.model(SITES.founding(), SITES.replicas()))
         .reaches(
             "after a crash and three changes, a read finds four transactions",
@@ -118,8 +125,8 @@ final class ReshardingChecks {
     return LogPositionMonitor.addTo(check("store.log-positions", store.and(clients())));
   }
 
-  private static Check progress(String name) {
-    return check(name, store(SITES, PlacementScenario.CALM).and(clients()))
+  private static Check progress(String name, PlacementScenario sites) {
+    return check(name, store(sites, PlacementScenario.CALM).and(clients()))
         .patience(100_000)
         .finishes(
             "every change and request has its outcome, and each node runs just its replicas",

@@ -1,5 +1,6 @@
 package dev.piecewise.store.replication;
 
+import dev.piecewise.store.contracts.log.Departure;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.Collection;
 import java.util.List;
@@ -13,18 +14,19 @@ final class Electors {
   private Electors() {}
 
   /**
-   * The nodes that one replica names. If it has forgotten a move, it has restarted since, and so
-   * has been listed with that move or a later one. So if its log holds the listed move, no other
-   * came after it, and the hosts that this one leaves out have had no vote since.
+   * The nodes that one replica names. If it has forgotten an order, it has restarted since, and so
+   * has been listed with that order or a later one. So if its log is past a listed departure, that
+   * node has had no vote since.
    */
   static List<Integer> of(Membership members, Log.ListedInTopology listing) {
-    boolean holdsLatestMove =
-        !listing.destination().isEmpty()
-            && members.epoch() >= listing.moveEpoch()
-            && members.assigned().equals(listing.destination());
+    List<Integer> departed =
+        listing.departures().stream()
+            .filter(departure -> members.epoch() >= departure.epoch())
+            .map(Departure::node)
+            .filter(node -> !members.voters().contains(node))
+            .toList();
     return listing.hosts().stream()
-        .filter(
-            node -> holdsLatestMove ? members.voters().contains(node) : !members.isDemoted(node))
+        .filter(node -> !departed.contains(node) && !members.isDemoted(node))
         .toList();
   }
 

@@ -75,6 +75,10 @@ final class FollowerProgress {
     return roundAnswered;
   }
 
+  boolean hasAnswered() {
+    return replicaIncarnation != null;
+  }
+
   boolean isTrusted() {
     return replicaIncarnation != null && (cleared != null || knowsItIsTrusted());
   }

@@ -149,8 +149,34 @@ final class Leader {
     Require.ofSender(
         !members.isEmpty() && members.stream().distinct().count() == members.size(),
         "members are one or more different nodes");
-    progressTracker.track(members, context);
-    appendMark(reconfiguration.want(members, epoch), context);
+    Membership present = reconfiguration.want(members, epoch);
+    progressTracker.track(reconfiguration.learners(), context);
+    appendMark(present, context);
+  }
+
+  void catchUp(Log.CatchUp request, Context context) {
+    if (reconfiguration.expect(request.members(), request.epoch())) {
+      retrack(context);
+      progressTracker.all().stream()
+          .filter(it -> !it.hasAnswered())
+          .forEach(it -> it.ping(news(), context));
+      if (reconfiguration.isReadyFor(request.members())) {
+        context.send(context.self(Log.OWNER), new Log.CaughtUp(request.epoch()));
+      }
+    }
+  }
+
+  /** Another leader may have had the order, so that nothing else ends a late {@link #catchUp}. */
+  void onMoveEnded(long epoch, Context context) {
+    if (reconfiguration.expectNothingBefore(epoch)) {
+      retrack(context);
+    }
+  }
+
+  /** The deferred follower may be one that is dropped. */
+  private void retrack(Context context) {
+    release(context);
+    progressTracker.track(reconfiguration.learners(), context);
   }
 
   void keepLead(boolean keep) {
@@ -368,7 +394,7 @@ final class Leader {
         context.mark("member promoted");
       }
       appendMark(next, context);
-      progressTracker.track(reconfiguration.wanted(), context);
+      progressTracker.track(reconfiguration.learners(), context);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.piecewise.store.contracts.log.Log.NOBODY;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A leader's plans for who the members should be, and who should lead them.
@@ -33,6 +34,11 @@ final class Reconfiguration {
 
   private long wantedEpoch;
 
+  /** The members that are yet to be asked for, and only catch up. Else empty. */
+  private List<Integer> expected = List.of();
+
+  private long expectedEpoch;
+
   /** For how many heartbeats in a row the preferred leader has kept up. */
   private int steadyBeats;
 
@@ -53,6 +59,30 @@ final class Reconfiguration {
     return wanted;
   }
 
+  /** The nodes that get the log, whether or not they are members. */
+  List<Integer> learners() {
+    return Stream.concat(wanted.stream(), expected.stream()).toList();
+  }
+
+  /** Returns false if a later change has been asked for. */
+  boolean expect(List<Integer> members, long epoch) {
+    if (epoch < wantedEpoch) {
+      return false;
+    }
+    expected = members;
+    expectedEpoch = epoch;
+    return true;
+  }
+
+  /** Returns whether it did. */
+  boolean expectNothingBefore(long epoch) {
+    boolean lapses = !expected.isEmpty() && expectedEpoch <= epoch;
+    if (lapses) {
+      expected = List.of();
+    }
+    return lapses;
+  }
+
   long wantedEpoch() {
     return wantedEpoch;
   }
@@ -61,6 +91,7 @@ final class Reconfiguration {
   Membership want(List<Integer> members, long epoch) {
     wanted = members;
     wantedEpoch = epoch;
+    expectNothingBefore(epoch);
     return log.members().assigned().equals(wanted) ? log.members().since(epoch) : log.members();
   }
 
@@ -77,7 +108,7 @@ final class Reconfiguration {
 
   /** Whether no plan depends on how far each follower is. */
   boolean isIdle() {
-    return wanted.isEmpty() && isSettled();
+    return wanted.isEmpty() && expected.isEmpty() && isSettled();
   }
 
   /** Whether the client should now be told that it has the members it wanted. */
@@ -94,7 +125,7 @@ final class Reconfiguration {
     if (members.isChanging()) {
       return members.changed();
     }
-    if (!wanted.isEmpty() && isReadyForWanted()) {
+    if (!wanted.isEmpty() && isReadyFor(wanted)) {
       List<Integer> voters =
           wanted.stream().filter(node -> !members.isDemoted(node) || isInStep(node)).toList();
       return members.changingTo(voters, wanted).since(wantedEpoch);
@@ -127,16 +158,16 @@ final class Reconfiguration {
     return due ? members.changingTo(present, members.voters()) : null;
   }
 
-  private boolean isReadyForWanted() {
+  boolean isReadyFor(List<Integer> next) {
     Membership members = log.members();
     return members.includes(self.node())
-        && wanted.stream()
+        && next.stream()
             .allMatch(
                 node ->
                     members.includes(node)
-                        || (members.isDemoted(node) && wanted.size() == DEMOTING_SIZE)
+                        || (members.isDemoted(node) && next.size() == DEMOTING_SIZE)
                         || progressTracker.at(node).keepsUpWith(log.commitIndex()))
-        && Membership.of(wanted).isQuorum(this::isInStep, this::isInStep);
+        && Membership.of(next).isQuorum(this::isInStep, this::isInStep);
   }
 
   /** Whom to hand over to now that this leader is no longer a member, or {@code NOBODY}. */
@@ -168,8 +199,7 @@ final class Reconfiguration {
     boolean ready =
         steadyBeats == handBackBeats
             && !keepsLead
-            && wanted.isEmpty()
-            && isSettled()
+            && isIdle()
             && preferred.keepsUpWith(log.lastIndex())
             // One whose disk hangs still answers, but syncs nothing and could not be elected.
             && preferred.matched() >= log.lastMark().index();

@@ -218,7 +218,15 @@ public final class Replica implements Machine<Object> {
           election.start(context);
         }
       }
+      case Log.CatchUp catchUp -> {
+        if (leader != null) {
+          leader.catchUp(catchUp, context);
+        }
+      }
       case Log.ListedInTopology listing -> {
+        if (leader != null) {
+          leader.onMoveEnded(listing.membersEpoch(), context);
+        }
         self.becomeListed(listing);
         if (self.isListed()) {
           onStandingChanged(context);

@@ -2,6 +2,7 @@ package dev.piecewise.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piecewise.store.contracts.log.Departure;
 import dev.piecewise.store.contracts.log.Log;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,11 @@ class ElectorsTest {
 
   private void restartTwoInMove(long epoch) {
     TWO.forEach(id -> group.node(id).boot());
-    TWO.forEach(id -> group.node(id).take(new Log.ListedInTopology(0, ALL, epoch, TWO)));
+    TWO.forEach(
+        id ->
+            group
+                .node(id)
+                .take(new Log.ListedInTopology(0, ALL, List.of(new Departure(2, epoch)))));
     group.run();
   }
 }

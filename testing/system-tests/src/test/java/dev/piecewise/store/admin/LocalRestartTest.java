@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.store.client.Reply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,34 @@ class LocalRestartTest {
       cluster.killAll();
       List.of(0, 1, 2).forEach(cluster::start);
       assertHolds(cluster, 0, "k", "v");
+    }
+  }
+
+  /** B197. The directory never gives them up. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-1"})
+  void norDoesItWaitForTwoThatNeverCaughtUp(String group) throws Exception {
+    try (var cluster = TestCluster.start(dir, 5, 1, "--no-balance", "--repair-after=3600")) {
+      set(cluster, 0, "k", "v");
+      cluster.awaitHealthy();
+      List.of(3, 4).forEach(cluster::kill);
+      try (var operator = cluster.connectAsOperator(0)) {
+        operator.call("PIECEWISE", "CHANGE", "1", "MOVE", group, "0", "3", "4");
+      }
+      cluster.await("the move has begun", _ -> hasALearner(cluster));
+
+      cluster.killAll();
+      List.of(0, 1, 2).forEach(cluster::start);
+      assertHolds(cluster, 0, "k", "v");
+      cluster.await("the directory serves", it -> it.directoryLeader() != null);
+    }
+  }
+
+  private static boolean hasALearner(TestCluster cluster) {
+    try (var operator = cluster.connectAsOperator(0)) {
+      return operator.call("PIECEWISE", "CHART").toString().contains("learner");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

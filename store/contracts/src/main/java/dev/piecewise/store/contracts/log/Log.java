@@ -157,19 +157,31 @@ public final class Log {
    * @param membersEpoch that of the last {@link ChangeMembers} which is known to have been
    *     answered. A log from before it is obsolete
    * @param hosts every node that the log may count on: its members, and those of any change since
-   * @param moveEpoch that of a move under way which leaves some of the hosts out, or 0
-   * @param destination the members that this move asks for, or none
+   * @param departures those of them that a move under way has left out
    */
-  public record ListedInTopology(
-      long membersEpoch, List<Integer> hosts, long moveEpoch, List<Integer> destination)
+  public record ListedInTopology(long membersEpoch, List<Integer> hosts, List<Departure> departures)
       implements Request {
     public ListedInTopology {
       hosts = List.copyOf(hosts);
-      destination = List.copyOf(destination);
+      departures = List.copyOf(departures);
     }
 
     public ListedInTopology(long membersEpoch, List<Integer> hosts) {
-      this(membersEpoch, hosts, 0, List.of());
+      this(membersEpoch, hosts, List.of());
+    }
+  }
+
+  /**
+   * From the owner, again and again: these nodes are to be the members, so a leader should bring
+   * them up to date. Each must run a replica of this name. None gets a vote by this. It lapses with
+   * the reign, and with a later change of members. A leader answers {@link CaughtUp} once that
+   * change could begin.
+   *
+   * @param epoch below that of the {@link ChangeMembers} which is to follow
+   */
+  public record CatchUp(List<Integer> members, long epoch) implements Request {
+    public CatchUp {
+      members = List.copyOf(members);
     }
   }
 
@@ -283,6 +295,9 @@ public final class Log {
 
   /** Answers {@link DiskRolledBack}, once a restart would not undo it. */
   public record RollbackStored() implements ToOwner {}
+
+  /** Answers {@link CatchUp}. It is advice, on which no promise rests. */
+  public record CaughtUp(long epoch) implements ToOwner {}
 
   /** The replica has been retired. */
   public record Erased() implements ToOwner {}

@@ -1,5 +1,6 @@
 package dev.piecewise.store.contracts.placement;
 
+import dev.piecewise.store.contracts.log.Departure;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.List;
@@ -40,8 +41,10 @@ public record ReplicaGroup(
    *
    * @param guests the other nodes that this move has ever aimed at, and the log may count on
    * @param dead a guest that has died, and whose vote restarted members do without
+   * @param orders empty unless the move has two stages. Any of its aims may then have been ordered
    */
-  public record Moving(List<Integer> to, List<Integer> guests, Optional<Integer> dead)
+  public record Moving(
+      List<Integer> to, List<Integer> guests, Optional<Integer> dead, Optional<MoveOrders> orders)
       implements Task {
     public Moving {
       to = List.copyOf(to);
@@ -49,7 +52,7 @@ public record ReplicaGroup(
     }
 
     public Moving(List<Integer> to, List<Integer> guests) {
-      this(to, guests, Optional.empty());
+      this(to, guests, Optional.empty(), Optional.empty());
     }
   }
 
@@ -101,7 +104,10 @@ public record ReplicaGroup(
   /** The nodes that must agree to an election from disks. */
   public List<Integer> electors() {
     return task.orElse(null) instanceof Moving moving
-        ? hosts().stream().filter(node -> !moving.dead().equals(Optional.of(node))).toList()
+        ? hosts().stream()
+            .filter(this::mayHaveVoted)
+            .filter(node -> !moving.dead().equals(Optional.of(node)))
+            .toList()
         : members;
   }
 
@@ -112,8 +118,34 @@ public record ReplicaGroup(
    */
   public List<Integer> dispensableGuests() {
     return members.size() >= 3 && task.orElse(null) instanceof Moving moving
-        ? moving.guests()
+        ? moving.guests().stream().filter(this::mayHaveVoted).toList()
         : List.of();
+  }
+
+  /** A guest that no order has named is only a learner. */
+  public boolean mayHaveVoted(int host) {
+    return orders().map(it -> it.haveNamed(host)).orElse(true);
+  }
+
+  private Optional<MoveOrders> orders() {
+    return task.orElse(null) instanceof Moving moving ? moving.orders() : Optional.empty();
+  }
+
+  /** The last members that its log may have been asked for. */
+  public List<Integer> ordered() {
+    return orders().map(MoveOrders::latest).orElse(destination());
+  }
+
+  /** Whether its move is in the first stage, in which the order is not given. */
+  public boolean isCopying() {
+    return !ordered().equals(destination());
+  }
+
+  /** The electors that the latest order leaves out. */
+  public List<Departure> departures() {
+    return orders()
+        .map(MoveOrders::departures)
+        .orElseGet(() -> MoveOrders.departing(electors(), destination(), epoch));
   }
 
   /** The members that it will have, if all goes well. */
@@ -142,8 +174,36 @@ public record ReplicaGroup(
             .filter(node -> !members.contains(node))
             .distinct()
             .toList();
-    return new ReplicaGroup(
-        id, epoch, share, members, membersEpoch, pinned, Optional.of(new Moving(to, guests, dead)));
+    return with(new Moving(to, guests, dead, Optional.empty()));
+  }
+
+  /**
+   * With its new aim taken in two stages, unless it replaces a move whose orders are not on record.
+   * An aim that brings nobody in skips the first.
+   *
+   * @param stamp the epoch that the result will get
+   */
+  public ReplicaGroup stagedAfter(ReplicaGroup before, long stamp) {
+    Optional<MoveOrders> given =
+        before.task.isEmpty() ? Optional.of(new MoveOrders(members, List.of())) : before.orders();
+    ReplicaGroup staged = given.map(this::with).orElse(this);
+    return staged.isCopying() && staged.ordered().containsAll(destination())
+        ? staged.orderedFrom(stamp)
+        : staged;
+  }
+
+  /** With its move in the second stage, from the epoch that the result will get. */
+  public ReplicaGroup orderedFrom(long stamp) {
+    return with(orders().orElseThrow().then(destination(), stamp));
+  }
+
+  private ReplicaGroup with(MoveOrders orders) {
+    var move = (Moving) task.orElseThrow();
+    return with(new Moving(move.to(), move.guests(), move.dead(), Optional.of(orders)));
+  }
+
+  private ReplicaGroup with(Moving move) {
+    return new ReplicaGroup(id, epoch, share, members, membersEpoch, pinned, Optional.of(move));
   }
 
   /** With these members, and no task. */

@@ -1,6 +1,7 @@
 package dev.piecewise.store.contracts.placement;
 
 import dev.piecewise.machine.Interface;
+import dev.piecewise.store.contracts.log.Departure;
 import dev.piecewise.store.contracts.log.LogDependency;
 import dev.piecewise.store.contracts.log.LogExtent;
 import dev.piecewise.store.contracts.shard.SlotRange;
@@ -34,19 +35,17 @@ public final class ReplicaLifecycle {
    *
    * @param membersEpoch see {@link ReplicaGroup#membersEpoch}
    * @param hosts the nodes that the group may count on
-   * @param moveEpoch that of a move under way which leaves some of the hosts out, or 0
-   * @param destination the members that this move asks for, or none
+   * @param departures those of them that a move under way has left out
    */
-  public record ListedInTopology(
-      long membersEpoch, List<Integer> hosts, long moveEpoch, List<Integer> destination)
+  public record ListedInTopology(long membersEpoch, List<Integer> hosts, List<Departure> departures)
       implements Notice {
     public ListedInTopology {
       hosts = List.copyOf(hosts);
-      destination = List.copyOf(destination);
+      departures = List.copyOf(departures);
     }
 
     public ListedInTopology(long membersEpoch, List<Integer> hosts) {
-      this(membersEpoch, hosts, 0, List.of());
+      this(membersEpoch, hosts, List.of());
     }
   }
 
@@ -55,6 +54,13 @@ public final class ReplicaLifecycle {
 
   /** See {@code Log.DiskInDoubt}. A doubt comes before a listing. */
   public record DiskInDoubt(boolean isInDoubt) implements Notice {}
+
+  /** The first stage of a move. See {@code Log.CatchUp}. */
+  public record CatchUp(List<Integer> members, long epoch) implements Notice {
+    public CatchUp {
+      members = List.copyOf(members);
+    }
+  }
 
   /** Where the shards are now. */
   public record ShardMapUpdate(ShardMap map) implements Notice {}

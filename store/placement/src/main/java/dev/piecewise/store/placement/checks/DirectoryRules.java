@@ -126,6 +126,7 @@ final class DirectoryRules implements StepRules {
       step.require(
           groupOf(epoch)
               .filter(it -> it.task().isPresent() && it.destination().equals(to))
+              .filter(it -> it.ordered().equals(to))
               .filter(it -> it.newcomers().stream().allMatch(node -> isReady(node, epoch)))
               .isPresent(),
           "a move is ordered only once it is committed, and its newcomers are ready",

@@ -76,11 +76,7 @@ final class NodeAgentRules implements StepRules {
           step.require(
               ownGroup(step, id)
                   .filter(it -> it.membersEpoch() == listing.membersEpoch())
-                  .filter(
-                      it ->
-                          listing.destination().isEmpty()
-                              || (it.epoch() == listing.moveEpoch()
-                                  && it.destination().equals(listing.destination())))
+                  .filter(it -> it.departures().containsAll(listing.departures()))
                   .filter(
                       it ->
                           listing

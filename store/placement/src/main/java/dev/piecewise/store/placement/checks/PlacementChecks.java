@@ -84,6 +84,7 @@ public final class PlacementChecks implements Suite {
         resharding(),
         toAndFro(),
         upkeep(),
+        stagedMoves(),
         progress("placement.progress", PlacementScenario.RESTLESS).reachesMark("repair begun"),
         // A needless repair would shake loose a task that is stuck.
         progress("placement.unaided-progress", PlacementScenario.CALM));
@@ -109,6 +110,17 @@ public final class PlacementChecks implements Suite {
             "placement.refines-model.upkeep", LARGE, PlacementScenario.RESTLESS, UPKEEP, 2)
         .reachesMark("repair begun", "drain move begun", "balancing move begun")
         .reachesMark("move aimed anew", "split rolled back", "directory moved")
+        .search(Search.deep(STORM, 100, 2_500));
+  }
+
+  private static Check stagedMoves() {
+    return refinement(
+            "placement.refines-model.staged-moves",
+            LARGE.stagingMoves(),
+            PlacementScenario.RESTLESS,
+            UPKEEP,
+            2)
+        .reachesMark("newcomers caught up", "move aimed anew", "shard moved", "directory moved")
         .search(Search.deep(STORM, 100, 2_500));
   }
 

@@ -18,6 +18,7 @@ import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.contracts.table.model.TableContents;
 import dev.piecewise.store.contracts.table.model.TablePieces;
 import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.DirectoryProtocol.ClusterVersion;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
@@ -40,9 +41,15 @@ import java.util.stream.IntStream;
  * @param spares how many more nodes run, with empty disks, and may join
  * @param hung the witnesses that never answer
  * @param restartRules those of every start
+ * @param version the cluster's
  */
 public record PlacementScenario(
-    Topology founding, int replicas, int spares, List<String> hung, RestartRules restartRules) {
+    Topology founding,
+    int replicas,
+    int spares,
+    List<String> hung,
+    RestartRules restartRules,
+    ClusterVersion version) {
   private static final String WITNESS = "witness";
 
   /** The checker fires timers at any time, so their lengths mean nothing here. */
@@ -61,7 +68,7 @@ public record PlacementScenario(
       new PlacementSettings.Patience(12, 12, Optional.empty());
 
   public PlacementScenario(Topology founding, int replicas, int spares) {
-    this(founding, replicas, spares, List.of(), RestartRules.UNTIMED);
+    this(founding, replicas, spares, List.of(), RestartRules.UNTIMED, ClusterVersion.FIRST);
   }
 
   public static PlacementScenario of(
@@ -99,7 +106,8 @@ public record PlacementScenario(
         replicas,
         spares,
         hung,
-        restartRules);
+        restartRules,
+        version);
   }
 
   PlacementScenario growingTo(int wantedReplicas) {
@@ -107,11 +115,17 @@ public record PlacementScenario(
   }
 
   PlacementScenario whoseWitnessHangs() {
-    return new PlacementScenario(founding, replicas, spares, List.of(WITNESS), restartRules);
+    return new PlacementScenario(
+        founding, replicas, spares, List.of(WITNESS), restartRules, version);
   }
 
   public PlacementScenario restartingBy(RestartRules rules) {
-    return new PlacementScenario(founding, replicas, spares, hung, rules);
+    return new PlacementScenario(founding, replicas, spares, hung, rules, version);
+  }
+
+  public PlacementScenario stagingMoves() {
+    return new PlacementScenario(
+        founding, replicas, spares, hung, restartRules, ClusterVersion.STAGED_MOVES);
   }
 
   /** The model of the witness, which placement needs beside it. */
@@ -154,7 +168,8 @@ public record PlacementScenario(
 
     Piece piece =
         Piece.real("placement")
-            .bind(NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings))
+            .bind(
+                NodeAgent.blueprint(node -> setting(node, readers.apply(node)), settings, version))
             .obeying(NodeAgentRules::new)
             .bind(PlacementDirectory.blueprint(founding, settings))
             .obeying(() -> new DirectoryRules(founding));

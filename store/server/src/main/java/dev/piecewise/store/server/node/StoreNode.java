@@ -302,6 +302,11 @@ public final class StoreNode implements AutoCloseable {
       throw cannotUse(folder, failure);
     }
     node.start(nodeWiring.machines());
+    version.announceTo(
+        number ->
+            node.send(
+                DirectoryProtocol.HOST.at(node.id()),
+                new DirectoryProtocol.ClusterVersion(number)));
     generations.keepLease();
     monitor.watchLease(() -> !generations.holdsLease() && generations.mayServe());
     // Its replicas catch up meanwhile.

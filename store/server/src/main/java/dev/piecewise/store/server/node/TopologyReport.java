@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.piecewise.store.contracts.placement.ClusterMember;
@@ -8,6 +9,7 @@ import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,8 +29,17 @@ public record TopologyReport(
     List<Shard> shards,
     List<Child> children,
     List<Guest> guests) {
-  /** A node that a move is bringing into a shard or the directory, or once aimed at. */
-  public record Guest(int group, int node) {}
+  /**
+   * A node that a move is bringing into a shard or the directory, or once aimed at.
+   *
+   * @param learner whether it can have had no vote, so that no election waits for it
+   */
+  public record Guest(
+      int group, int node, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean learner) {
+    public Guest(int group, int node) {
+      this(group, node, false);
+    }
+  }
 
   /** A shard that may have been handed its slots already, though its split has not ended. */
   public record Child(int id, int parent, int first, List<Integer> replicas) {}
@@ -75,8 +86,9 @@ public record TopologyReport(
     for (ReplicaGroup replicaGroup : topology.groups()) {
       if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Moving moving) {
         topology.remaining(moving.guests()).stream()
-            .filter(replicaGroup.electors()::contains)
-            .forEach(node -> guests.add(new Guest(replicaGroup.id(), node)));
+            .filter(node -> !moving.dead().equals(Optional.of(node)))
+            .map(node -> new Guest(replicaGroup.id(), node, !replicaGroup.mayHaveVoted(node)))
+            .forEach(guests::add);
       }
       if (replicaGroup.task().orElse(null) instanceof ReplicaGroup.Receiving(int parent, int at)) {
         children.add(new Child(replicaGroup.id(), parent, at, replicaGroup.members()));

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ public final class NodeVersion {
   private final Path folder;
   private final AtomicInteger active = new AtomicInteger();
   private volatile int stored;
+  private final Object announcing = new Object();
+  private IntConsumer listener = _ -> {};
   private volatile Supplier<CompletableFuture<Void>> reviewPeers =
       () -> CompletableFuture.completedFuture(null);
 
@@ -79,6 +82,14 @@ public final class NodeVersion {
     return active.get();
   }
 
+  /** Tells the {@link #active} version now, and whenever it rises. The listener must not block. */
+  public void announceTo(IntConsumer sole) {
+    synchronized (announcing) {
+      listener = sole;
+      sole.accept(active());
+    }
+  }
+
   public VersionReport report() {
     return new VersionReport(release, stored);
   }
@@ -122,7 +133,13 @@ public final class NodeVersion {
     if (version > stored) {
       DurableFiles.replace(folder.resolve(FILE + version), new byte[0]);
       stored = version;
-      var _ = reviewPeers.get().thenRun(() -> active.accumulateAndGet(version, Math::max));
+      var _ = reviewPeers.get().thenRun(() -> activate(version));
+    }
+  }
+
+  private void activate(int version) {
+    synchronized (announcing) {
+      listener.accept(active.accumulateAndGet(version, Math::max));
     }
   }
 }

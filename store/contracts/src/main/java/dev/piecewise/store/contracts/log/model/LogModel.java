@@ -187,6 +187,10 @@ public final class LogModel implements SharedModel<Log.Request> {
         }
       }
       case Log.KeepLeadership _, Log.SnapshotChunkSent _ -> {}
+      case Log.CatchUp(List<Integer> learners, _) -> {
+        Require.ofSender(replicas.keySet().containsAll(learners), "learners run replicas");
+        involved.addAll(learners);
+      }
       case Log.ChangeMembers change -> {
         List<Integer> wanted = change.members();
         Require.ofSender(
@@ -222,7 +226,8 @@ public final class LogModel implements SharedModel<Log.Request> {
                   reign,
                   new LeadershipStart(
                       LogDependency.startOf(start.shard()).after(start.position()))));
-      case Log.ListedInTopology _, Log.DiskInDoubt _, Log.DependencyMessage _ -> Optional.empty();
+      case Log.ListedInTopology _, Log.DiskInDoubt _, Log.CaughtUp _, Log.DependencyMessage _ ->
+          Optional.empty();
       default -> Optional.of(message);
     };
   }
