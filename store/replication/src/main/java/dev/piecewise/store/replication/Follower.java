@@ -127,14 +127,18 @@ final class Follower {
   private void refuse(long index, Context context) {
     context.mark("leader of another history");
     self.becomeSuspect();
-    reply(
+    object(
         new Raft.HistoryMismatch(self.term(), leaderIncarnation, self.witnessForLeader(), index),
         context);
   }
 
   void acknowledge(Context context) {
-    long matched = Math.min(verified, log.durableIndex());
-    reply(
+    long matched =
+        context.isDiskHung()
+            ? Raft.AppendAccepted.DISK_HANGS
+            : Math.min(verified, log.durableIndex());
+    self.send(
+        leader,
         new Raft.AppendAccepted(
             self.term(), leaderIncarnation, self.witnessForLeader(), matched, round),
         context);
@@ -186,14 +190,14 @@ final class Follower {
             self.witnessForLeader(),
             missing.index(),
             log.pointAt(hint));
-    reply(reply, context);
+    object(reply, context);
   }
 
   /**
-   * A replica whose disk hangs can neither store nor vote. It keeps silent, so that it is demoted
-   * like any other that is absent. The leader of an idle log could not tell in any other way.
+   * A replica whose disk hangs can neither store nor vote. It only confirms reads, so that it is
+   * demoted like any other that is absent.
    */
-  private void reply(Raft.Reply reply, Context context) {
+  private void object(Raft.Reply reply, Context context) {
     if (!context.isDiskHung()) {
       self.send(leader, reply, context);
     }

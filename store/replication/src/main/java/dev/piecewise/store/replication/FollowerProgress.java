@@ -51,6 +51,9 @@ final class FollowerProgress {
   private long roundAnswered;
   private int silentBeats;
 
+  /** For how many more beats it counts as answering, on its word that its disk hangs. */
+  private int hungBeatsLeft;
+
   FollowerProgress(ReplicationSettings settings, ReplicaState self, StoredLog log, int node) {
     this.settings = settings;
     this.self = self;
@@ -162,6 +165,11 @@ final class FollowerProgress {
     return silentBeats < settings.timing().silentBeats();
   }
 
+  /** One whose disk hangs counts as unreachable for all else. */
+  boolean confirmsReads() {
+    return isReachable() || hungBeatsLeft > 0;
+  }
+
   /** Whether it has become unreachable only since the last heartbeat, as in any short stall. */
   boolean isNewlyUnreachable() {
     return silentBeats == settings.timing().silentBeats();
@@ -240,10 +248,16 @@ final class FollowerProgress {
 
   /** Returns whether it needs another probe. */
   boolean onReply(Raft.Reply reply, long round, Context context) {
-    if (!isReachable()) {
+    if (!confirmsReads()) {
       watch(context);
     }
-    silentBeats = 0;
+    if (reply.index() == Raft.AppendAccepted.DISK_HANGS) {
+      hungBeatsLeft = settings.timing().silentBeats();
+      silentBeats = Math.max(silentBeats, hungBeatsLeft);
+    } else {
+      hungBeatsLeft = 0;
+      silentBeats = 0;
+    }
     disowned = false;
     switch (reply) {
       case Raft.AppendAccepted appendAccepted -> {
@@ -273,10 +287,12 @@ final class FollowerProgress {
   }
 
   void onSuspected() {
+    hungBeatsLeft = 0;
     silentBeats = Math.max(silentBeats, settings.timing().silentBeats());
   }
 
   void beat(News news, Context context) {
+    hungBeatsLeft = Math.max(0, hungBeatsLeft - 1);
     int longest = Math.max(settings.retention().graceBeats(), settings.timing().demotionBeats());
     silentBeats = Math.min(silentBeats + 1, settings.timing().silentBeats() + longest);
     if (isPresumedDead() || appendPipeline.hasSent(log.commitIndex())) {
@@ -299,7 +315,7 @@ final class FollowerProgress {
     while (appendPipeline.hasBatch()) {
       append(appendPipeline.previous(), appendPipeline.takeBatch(context.disk()), news, context);
     }
-    if (news.awaited() && roundSent < news.round() && isReachable()) {
+    if (news.awaited() && roundSent < news.round() && confirmsReads()) {
       ping(news, context);
     }
   }

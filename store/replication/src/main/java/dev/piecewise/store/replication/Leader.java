@@ -16,6 +16,12 @@ import java.util.function.IntPredicate;
 
 /** Leads for one term: appends, commits, confirms its reign, and clears suspects. */
 final class Leader {
+  /**
+   * How long a leader whose disk hangs stays, in the silences that make a follower unreachable. A
+   * follower whose disk is just as slow says so within that time.
+   */
+  private static final int HUNG_SILENCES = 3;
+
   private final ReplicationSettings.Timing timing;
   private final ReplicaState self;
   private final StoredLog log;
@@ -35,6 +41,9 @@ final class Leader {
   private long round;
 
   private long roundConfirmed;
+
+  /** For how many beats in a row its disk has hung, while the followers were a quorum. */
+  private int hungBeats;
 
   Leader(
       ReplicationSettings settings,
@@ -287,8 +296,7 @@ final class Leader {
    */
   int beat(Context context) {
     release(context);
-    boolean isUnfit =
-        !client.isWhole() || (context.isDiskHung() && progressTracker.hasQuorumOfFollowers());
+    boolean isUnfit = !client.isWhole() || countHungBeat(context);
     int successor = isUnfit ? reconfiguration.deputy() : reconfiguration.preferredIfReady();
     if (successor == NOBODY) {
       FollowerProgress.News news = news();
@@ -302,6 +310,14 @@ final class Leader {
       context.mark("lead left to a deputy");
     }
     return successor;
+  }
+
+  /** Returns whether the followers have shown that they would do better. */
+  private boolean countHungBeat(Context context) {
+    int patience = HUNG_SILENCES * timing.silentBeats();
+    boolean hangsAlone = context.isDiskHung() && progressTracker.hasQuorumOfFollowers();
+    hungBeats = hangsAlone ? Math.min(hungBeats + 1, patience) : 0;
+    return hangsAlone && hungBeats == patience;
   }
 
   private void demoteTheAbsent(Context context) {

@@ -114,7 +114,7 @@ final class ProgressTracker {
 
   /** A member of another history is waited for, since it counts again once it has been emptied. */
   boolean hasReachableQuorum() {
-    return reachedByQuorum(1, followerProgress -> followerProgress.isReachable() ? 1 : 0) > 0
+    return reachedByQuorum(1, followerProgress -> followerProgress.confirmsReads() ? 1 : 0) > 0
         || all.stream()
             .anyMatch(
                 followerProgress ->

@@ -102,10 +102,16 @@ public final class Raft {
     long index();
   }
 
-  /** The follower durably holds the leader's log up to {@code matched}. */
+  /**
+   * The follower durably holds the leader's log up to {@code matched}.
+   *
+   * @param matched or else {@link #DISK_HANGS}, which release 0.1.0 takes for no news
+   */
   public record AppendAccepted(
       long term, long leaderIncarnation, ReplicaIncarnation from, long matched, long round)
       implements Reply {
+    static final long DISK_HANGS = -1;
+
     @Override
     public long index() {
       return matched;

@@ -122,6 +122,7 @@ final class DrivenGroup {
     private Replica replica;
     private long incarnation;
     long reign;
+    long confirmed;
 
     /** Unless this is null, syncs wait in it. */
     private Queue<Runnable> hungSyncs;
@@ -265,6 +266,7 @@ final class DrivenGroup {
             (stalledCanvasses == null ? work : stalledCanvasses).add(() -> canvass(end));
         case Log.RollbackCheckReply answer -> objections.add(answer);
         case Log.HeldPosition heldPosition -> answers.add(heldPosition.place());
+        case Log.LeadershipConfirmed answer -> confirmed = answer.id();
         case Log.FetchSnapshot _ -> fetches++;
         case Log.HistoryDiverged _ -> estranged = true;
         case Log.Apply(long at, Object command) -> {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B287. A member whose disk hangs counts as absent. */
 class HungDiskTest {
@@ -90,6 +91,38 @@ class HungDiskTest {
     group.run();
 
     assertThat(group.node(2).applied).containsExactly("after");
+  }
+
+  /** B409. */
+  @Test
+  void hungFollowersStillConfirmReads() {
+    group.node(1).hangDisk();
+    group.node(2).hangDisk();
+    passHalfAMinute();
+
+    group.node(0).take(new Log.ConfirmLeadership(group.node(0).reign, 1));
+
+    assertThat(group.node(0).confirmed).isEqualTo(1);
+  }
+
+  /**
+   * B409. Each disk counts as hung from the third second of each sync, and they are out of step.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 12, 20, 28})
+  void aLeaderStaysWhileAllDisksAreAsSlow(int beatsPerSync) {
+    for (int beat = 0; beat < 200; beat++) {
+      for (int id = 0; id < 3; id++) {
+        int phase = (beat + 2 * id) % beatsPerSync;
+        if (phase == 6) {
+          group.node(id).hangDisk();
+        } else if (phase == 0 && group.node(id).isDiskHung()) {
+          group.node(id).releaseDisk();
+        }
+      }
+      group.node(0).beat(1);
+      assertThat(group.leader()).as("at beat %d", beat).contains(group.node(0));
+    }
   }
 
   private void passHalfAMinute() {
