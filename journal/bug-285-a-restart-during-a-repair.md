@@ -19,7 +19,9 @@ A replica that has forgotten a later move has restarted since, and so has a topo
 **A voter that lags, or has lost its disk,** has neither the demotion nor the move in its log, and still named the dead node. A candidate whose own log and topology leave a node out now awaits it only if most members name it.
 To bring the node back takes a majority. If all of those vote for a log that lacks the change, all have restarted since, and all name the node.
 
-**What remains,** by reading. The shard still waits for the dropped node if the move is aimed anew between its joint mark and its recorded end, and most members restart before the log has the new aim. That takes a second dead node.
+**A move that is aimed anew** between its joint mark and its recorded end made the shard wait for the dropped node again, since the log did not hold the *latest* aim. That takes a second dead node.
+A [move in two stages](bug-197-a-restart-waits-for-a-dead-newcomer.md) now records, for each node that it drops, the epoch since which no order has named it. A log that has reached that epoch does without the node.
+An aim that would bring the node back is ordered only once the node has caught up. `store.electors.aimed-anew` finds the stall when `new-aim-forgets-departures` puts it back.
 
 **Cost.** None.
 

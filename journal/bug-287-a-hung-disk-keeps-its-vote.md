@@ -11,6 +11,6 @@ It now hands over, if the others are a quorum without it. Both only take message
 
 **What was not chosen.** The leader could count the beats for which a follower's acknowledged index stands still. But an idle log has no sync that could stall, and a follower that waits for its turn to copy would lose its vote too.
 
-**Cost.** A hung follower no longer confirms reads. So a shard of which two members hang, or one hangs and one is dead, refuses reads as well as writes after about 5 s. It used to serve reads of keys that no write had locked.
+**Cost.** A hung follower no longer confirms reads. So a shard of which two members hang, or one hangs and one is dead, refuses reads as well as writes after about 5 s. It used to serve reads of keys that no write had locked. [B409](bug-409-slow-disks-refuse-reads.md) took that cost back.
 
 **Test.** `HungDiskTest` hangs a follower or the leader, of a busy or an idle log. All four cases fail without the fix. `replication.progress.outages` and `store.outages` demand progress while any one disk hangs.

@@ -17,6 +17,6 @@ All three refused nearly every write, and served again within 2 s of the fault's
 
 **What was not chosen.** A longer patience would delay the demotion of a disk that really hangs. A follower could answer and say that it hangs, but that is a new message.
 
-**Cost.** A log that hangs on a volume of its own is given up a second later. With syncs of over 3 s on most members, a shard still refuses most reads, which is the cost of B287.
+**Cost.** A log that hangs on a volume of its own is given up a second later. With syncs of over 3 s on most members, a shard still refused most reads, which became [B409](bug-409-slow-disks-refuse-reads.md).
 
 **Test.** `DiskWatchdogTest.aSlowDiskHasStalledOnlyWhileNoSyncEnds`.

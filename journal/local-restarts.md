@@ -41,7 +41,7 @@ The cost: if a member is cut off for over 12 s, and another dies before it is pr
 
 Logging that a move's order was given would be exact, but spares only moves that never began, and a newcomer is likelier to die in its copy. Logging the end of the copy needs a second order through the participant, the table and the log, and was not built.
 Instead the directory names one dead guest as it aims the move anew, and elections do without that one. It alone can know of a change only if most members' disks have gone back unseen, which is again the first limit.
-Two could be a majority of the new members, so a second is still waited for. [B197](bug-197-a-restart-waits-for-a-dead-newcomer.md) stays open for that, and for the directory's own move.
+Two could be a majority of the new members, so a second was still waited for, until [a move got two stages](bug-197-a-restart-waits-for-a-dead-newcomer.md).
 
 ## An empty disk that had heard an older topology
 
