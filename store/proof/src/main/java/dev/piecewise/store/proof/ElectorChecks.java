@@ -80,13 +80,16 @@ final class ElectorChecks {
                                     it ->
                                         it.members().isDemoted(SPARE) && doesWithoutTheVictim(it))),
                 ONWARDS);
-    return check(
-        "aimed-anew",
-        sites(5, List.of(0)).stagingMoves(),
-        List.of(),
-        List.of(SHARD),
-        List.of(VICTIM, SPARE),
-        aimed);
+    return store("aimed-anew", sites(5, List.of(0)).stagingMoves(), List.of())
+        .finishes(
+            "the survivors serve, unless a voter or a third node has died, or the shard leaves"
+                + " them",
+            view ->
+                !dead(view).equals(List.of(VICTIM, SPARE))
+                    || !groupOf(SHARD, view).destination().containsAll(SURVIVORS)
+                    || serves(SHARD, view)
+                    || lacksAVoter(SHARD, view))
+        .search(aimed.before(RESTARTS));
   }
 
   /** B197. Both die while they copy, and the members then restart. */
