@@ -31,11 +31,19 @@ The second founding can be refused only if the first needs something too. So a s
 The receipts are gone, and declared points are compared by their real paths.
 
 A founder on a loopback address can have no peer on another machine, and trials there should need no step. At first it needed the marker only below an empty folder. That missed a witness that is the bare mount point itself, or whose mount point does not exist.
-Now it goes without only if the witness is beside its data, new among other files, or right in a mounted file system.
+Then it went without only if the witness was beside its data, new among other files, or right in a mounted file system. An independent test founded such a cluster again, with its share gone from beside the data.
 
-## What is left
+## The last part
 
-A founder on a loopback address, whose share is undeclared, and whose witness looks like one of those once it is unmounted. In run A it is a first trial. In run B it has lost its disk and the share, and its peers are down. Its flags and all that it can read are the same.
-**This can be fixed:** demand the marker on loopback too. It has not been, since that breaks every script that founds one node on one machine as 305d4910 documents it, for a cluster that cannot have a second machine. A script that makes the marker at each installation defeats any such rule.
+No exception is safe. In one run a founder on loopback is a first trial, and in another it has lost its disk and the share while its peers are down. Its flags and all that it can read are the same. So every sole founder now needs the marker.
 
-`founded-again-on-loopback.py`, among the known issues, is expected to fail. `WitnessShareTest` has the cases that are refused.
+| Exception that was considered | Why not |
+|---|---|
+| A witness right in a mounted file system | The missing share's mount point may have been in it, and a container's new volume is one too |
+| Found without the marker, and demand it at the first join | The second founding joins nobody, and serves its empty store |
+
+A marker also counted beside a link to the share, or above a witness that is the mount point itself. It would have stayed there without the share, so it no longer does.
+
+**Cost.** A script that runs `node --found` for a single founder on one machine needs one `touch`. `demo`, `up`, `restore`, `--witness none` and several founders need none. A script that makes the marker at each installation defeats the rule.
+
+**Tests.** `WitnessShareTest.aSoleFounderNeedsTheMarkerWhateverTheFoldersLookLike` and `aMarkerThatWouldStayWithoutTheShareDoesNotCount`.

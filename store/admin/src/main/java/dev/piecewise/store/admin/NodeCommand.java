@@ -95,7 +95,8 @@ public final class NodeCommand implements Callable<Integer> {
       description =
           "With --found: a folder that all machines share, outside every node's disk, by which the"
               + " cluster knows disks that have gone back. With none, a restart of all nodes waits"
-              + " for resume. Default: PIECEWISE_WITNESS.")
+              + " for resume. A cluster's only founder needs a file named piecewise-share in it, or"
+              + " in the folder above. Default: PIECEWISE_WITNESS.")
   private String witness;
 
   /**
@@ -318,9 +319,7 @@ public final class NodeCommand implements Callable<Integer> {
       share.requireMounted(data);
       // Several founders show by the first one's claim that their machines share the folder.
       if (config.founders().size() == 1) {
-        String host = config.node(config.founders().getFirst()).peer().host();
-        share.requireMarked(
-            data, host.startsWith("127.") || List.of("localhost", "::1", "[::1]").contains(host));
+        share.requireMarked();
       }
       WitnessFolder.prepare(folder.get());
       return folder.get().toString();

@@ -5,7 +5,6 @@ import static dev.piecewise.store.admin.MountTable.realPathOf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /**
  * Tells an unused witness from one whose file share is not mounted, which looks as empty but may
@@ -33,38 +32,19 @@ record WitnessShare(Path witness, Path systemRoot) {
   }
 
   /**
-   * For a sole founder, which no other can show that the folder is shared.
-   *
-   * @param isOnOneMachine whether it has a loopback address. It then needs no marker for a witness
-   *     beside its data or other files, or right in a mounted file system
+   * For a sole founder, which no other can show that the folder is shared. The folder above a mount
+   * point is not on the share, so a marker there does not count.
    */
-  void requireMarked(Path data, boolean isOnOneMachine) throws IOException {
-    Path nearest = nearestExisting(witness).toRealPath();
-    boolean isMarked =
-        Files.exists(nearest.resolve(MARKER)) || Files.exists(witness.resolveSibling(MARKER));
-    if (!isMarked && !(isOnOneMachine && isATrial(nearest, data))) {
+  void requireMarked() {
+    Path real = realPathOf(witness);
+    Path nearest = nearestExisting(real);
+    boolean isMountPoint = MountTable.read(systemRoot).mounted().contains(real.toString());
+    if (!Files.exists(nearest.resolve(MARKER))
+        && (isMountPoint || !Files.exists(real.resolveSibling(MARKER)))) {
       throw refusal(
           "%s has no file named %s".formatted(nearest, MARKER),
-          " If it is mounted, make that file on it, by hand and only once.");
-    }
-  }
-
-  private boolean isATrial(Path nearest, Path data) throws IOException {
-    Path above =
-        Files.exists(witness) && nearest.getParent() != null ? nearest.getParent() : nearest;
-    boolean isBesideTheData = above.getParent() != null && realPathOf(data).startsWith(above);
-    boolean isMounted =
-        nearest.getParent() != null
-            && MountTable.read(systemRoot).mounted().contains(nearest.toString());
-    return isBesideTheData || isMounted || isNewInAFolderInUse();
-  }
-
-  private boolean isNewInAFolderInUse() throws IOException {
-    if (Files.exists(witness) || !Files.isDirectory(witness.getParent())) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(witness.getParent())) {
-      return files.findAny().isPresent();
+          " If it is mounted, or this is a trial with no share, make that file, by hand and only"
+              + " once.");
     }
   }
 

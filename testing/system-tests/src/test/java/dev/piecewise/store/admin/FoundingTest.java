@@ -76,6 +76,7 @@ class FoundingTest {
   void aFoundingNeedsAWitnessOutsideTheDataFolder() throws Exception {
     Path data = dir.resolve("node-0");
     Path file = Files.createFile(dir.resolve("file"));
+    Files.createFile(dir.resolve(WitnessShare.MARKER));
 
     node("books", 2, 0, data, "--found", "--witness=").isRefused("PIECEWISE_WITNESS");
     node("books", 2, 0, data, "--found", "--witness=" + data + "/w").isRefused("go back with it");

@@ -28,7 +28,6 @@ class PeerNameTest {
     try (var nodes = new SeparateNodes(dir, new ClusterConfig("books", 1, members, null))) {
       Files.writeString(nodes.hosts(0), "127.0.1.1 holder.test\n");
       Files.writeString(nodes.hosts(1), "127.0.1.1 holder.test\n127.0.1.2 other.test\n");
-      Files.createFile(nodes.witness().resolveSibling(WitnessShare.MARKER));
       for (int node : List.of(0, 1)) {
         nodes.found(node);
         nodes.start(node);

@@ -34,6 +34,7 @@ final class SeparateNodes implements AutoCloseable {
     this.dir = dir;
     this.config = config;
     Folders.writeConfig(file(), config);
+    Files.writeString(dir.resolve(WitnessShare.MARKER), "");
   }
 
   /** Changes the file for later starts. */

@@ -15,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B206: an empty mount point must not pass for an unused witness. */
 class WitnessShareTest {
@@ -98,14 +100,14 @@ class WitnessShareTest {
     assertAccepted(shareOf(link.resolve("books")));
   }
 
-  @Test
-  void aSoleFounderThatOtherMachinesCanReachNeedsTheMarkerWhateverTheFoldersLookLike()
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"192.0.2.1", "127.0.0.1"})
+  void aSoleFounderNeedsTheMarkerWhateverTheFoldersLookLike(String host) throws IOException {
     Object[] found = {
       "node",
       "--cluster=books",
       "--shards=1",
-      "--member=192.0.2.1:7400,192.0.2.1:7900",
+      "--member=%s:7400,%s:7900".formatted(host, host),
       "--id=0",
       "--data",
       dir.resolve("data"),
@@ -123,15 +125,26 @@ class WitnessShareTest {
   }
 
   @Test
-  void onALoopbackAddressOnlyAWitnessBesideTheDataNeedsNoMarker() throws IOException {
-    Path data = dir.resolve("var/data");
+  void aBareOrMissingMountPointIsRefused() throws IOException {
     Path bare = Files.createDirectories(dir.resolve("mnt/witness"));
     for (Path witness : List.of(bare, dir.resolve("mnt/missing/books"))) {
-      assertThatThrownBy(() -> shareOf(witness).requireMarked(data, true))
-          .hasMessageContaining("Mount the share");
+      assertThatThrownBy(shareOf(witness)::requireMarked).hasMessageContaining("Mount the share");
     }
-    assertThatNoException()
-        .isThrownBy(() -> shareOf(data.resolveSibling("witness")).requireMarked(data, true));
+  }
+
+  @Test
+  void aMarkerThatWouldStayWithoutTheShareDoesNotCount() throws IOException {
+    mountAs("nfs4");
+    Files.createFile(dir.resolve(WitnessShare.MARKER));
+    Path link = Files.createSymbolicLink(dir.resolve("link"), point.resolve("books"));
+    for (Path witness : List.of(point, link)) {
+      assertThatThrownBy(shareOf(witness)::requireMarked)
+          .hasMessageContaining(point + " has no file named");
+    }
+
+    Files.createFile(point.resolve(WitnessShare.MARKER));
+    assertThatNoException().isThrownBy(shareOf(point)::requireMarked);
+    assertThatNoException().isThrownBy(shareOf(link)::requireMarked);
   }
 
   @Test
