@@ -3,23 +3,20 @@ package dev.piecewise.store.server.witness;
 import dev.piecewise.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * A node's way to its witnesses. Each location has a thread of its own, so one that hangs, as a
- * file share does without its server, stalls neither the node nor the witness that replaces it.
+ * A node's way to its witnesses. Each location has a {@link WitnessQueue} of its own, so one that
+ * hangs, as a file share does without its server, stalls neither the node nor the witness that
+ * replaces it.
  */
 public final class WitnessAccess {
-  private static final int MOST_WAITING = 16;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** Blocking work on a witness. */
   public interface Operation<T> {
@@ -28,22 +25,25 @@ public final class WitnessAccess {
 
   private final Path data;
   private final String founding;
-  private final Map<String, Executor> threads = new ConcurrentHashMap<>();
+  private final Duration timeout;
+  private final Map<String, WitnessQueue> queues = new ConcurrentHashMap<>();
 
   /** Takes the node's data folder, and the id of its cluster's founding. */
   public WitnessAccess(Path data, String founding) {
-    this.data = data;
-    this.founding = founding;
+    this(data, founding, TIMEOUT);
   }
 
-  /** Never blocks. The result never comes if the witness hangs. */
+  public WitnessAccess(Path data, String founding, Duration timeout) {
+    this.data = data;
+    this.founding = founding;
+    this.timeout = timeout;
+  }
+
+  /** Never blocks. An operation that has failed by a timeout may still take effect. */
   public <T> CompletableFuture<T> submit(String location, Operation<T> operation) {
-    try {
-      return CompletableFuture.supplyAsync(
-          () -> run(location, operation), threads.computeIfAbsent(location, _ -> newThread()));
-    } catch (RejectedExecutionException _) {
-      return CompletableFuture.failedFuture(new TimeoutException());
-    }
+    return queues
+        .computeIfAbsent(location, _ -> new WitnessQueue(timeout))
+        .submit(() -> run(location, operation));
   }
 
   /** The folder that a location means on this node, for the operator. */
@@ -71,15 +71,5 @@ public final class WitnessAccess {
     } catch (IOException failure) {
       throw new CompletionException(failure);
     }
-  }
-
-  private static Executor newThread() {
-    return new ThreadPoolExecutor(
-        0,
-        1,
-        1,
-        TimeUnit.MINUTES,
-        new ArrayBlockingQueue<>(MOST_WAITING),
-        Thread.ofPlatform().daemon().name("witness").factory());
   }
 }

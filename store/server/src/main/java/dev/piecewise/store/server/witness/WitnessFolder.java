@@ -205,12 +205,22 @@ public record WitnessFolder(Path path, String founding) {
       }
     }
     if (!name.isBefore(before)) {
+      deleteDraftsOf(name);
       put(file);
     }
     // A writer that was deposed meanwhile prunes its own file here.
     List<Name> names = ownNames();
     prune(names.getLast());
     return names.getLast().equals(name) ? Optional.empty() : Optional.of(latest());
+  }
+
+  /** A write that has timed out in its rename must not replace the one that repeats it. */
+  private void deleteDraftsOf(Name name) throws IOException {
+    for (String file : filesIn(path)) {
+      if (file.startsWith(name + ".") && file.endsWith(DRAFT)) {
+        Files.deleteIfExists(path.resolve(file));
+      }
+    }
   }
 
   private static void writeDraft(Path draft, WitnessFile file) throws IOException {
@@ -221,6 +231,9 @@ public record WitnessFolder(Path path, String founding) {
     Path draft = path.resolve(file.name() + "." + UUID.randomUUID() + DRAFT);
     try {
       writeDraft(draft, file);
+      if (WitnessQueue.hasTimedOut()) {
+        throw new IOException(path + " has answered too late");
+      }
       Files.move(draft, fileOf(file.name()), ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);

@@ -18,6 +18,7 @@ import dev.piecewise.store.server.witness.WitnessForwarding;
 import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,7 +54,8 @@ class WitnessPollerTest {
   void claim() throws IOException {
     witness = new WitnessFolder(data.resolve("witness"), FOUNDING);
     witness.reserve(0);
-    access = new WitnessAccess(data, FOUNDING);
+    // With no timeout, one operation that hangs stands for a share on which all do.
+    access = new WitnessAccess(data, FOUNDING, Duration.ofDays(1));
   }
 
   private LeaseRenewer renewer(LongSupplier clock) {
