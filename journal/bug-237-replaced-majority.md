@@ -20,9 +20,12 @@ An independent test of that fix then showed [B339](bug-339-originals-take-the-sh
 
 **The rest.** Originals that reached their peers, but not the witness, kept a lease. That is cured with [B368](bug-368-originals-wake-before-the-share.md).
 
+**At version 1** hellos had neither that report nor the epoch of [B379](bug-379-a-start-gets-a-false-lease.md), since 305d4910 refuses a longer hello. But it ignores addresses under ids that it does not know, so both numbers now travel there, at any version. That costs up to 4 of the 24 addresses by which a copy is recognized. A node that still runs 305d4910 has no lease at all.
+To send the longer hello only once a peer has shown its release was rejected: messages would pass before the report. The test is the case marked B237 in `NodeGenerationTest`.
+
 **What cannot be fixed.** In each pair, the originals get the same bytes at the same times.
 
-- Every node loses the share and runs on without a pause, while clones that have the share serve elsewhere. Or only the share is out. To stop in the first, an outage of the share alone must stop every commit.
+- Every node loses the share and runs on without a pause, while clones that have the share serve elsewhere. Or only the share is out. To stop in the first, an outage of the share alone must stop every commit. The clones cannot wait instead: if their disks are from the moment that the share went, they see a power cut with a sound witness, which would then never heal unattended. The requirements rule out both costs. `originals-run-on-without-the-share.py` is expected to fail.
 - A machine's memory is copied, and both copies run. Or it is not copied. Both have the same start, so only a write to the share in each commit could choose one.
 
 **Tests.** `LeaseTest.aMajorityThatHasBeenReplacedAnswersNothingEvenThroughAnotherNode`, the cases marked B237 in `RestartCheckTest`, `WitnessWriterTest` and `WitnessPollerTest`, and the check `placement.old-disks.stale-record`.

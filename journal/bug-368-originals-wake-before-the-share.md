@@ -19,6 +19,6 @@ Originals that were cut off, and never paused, have the same hole. So each node 
 **Cost.** A node that is paused for 3 s while it cannot reach the share serves nothing until the share is back, or `resume` is run. If most of a shard's nodes are, the shard waits.
 A hello has 8 more bytes, from version 2. Each start of a node makes every other send its hellos again, and write one small file.
 
-**What is left.** See [B237](bug-237-replaced-majority.md). At version 1, only the pause is noticed.
+**What is left.** See [B237](bug-237-replaced-majority.md). That also says how the hellos came to version 1.
 
 **Tests.** The checks `lease.unseen-clone` and `lease.seen-clone`, with the planted bugs `peers-vouch-for-a-paused-process` and `reported-start-is-ignored`. `NodeLeaseTest`, and in `LeaseTest`, `nodesThatWakeWithoutTheShareWaitForItOrForResume` and `aPeerTellsOriginalsWithoutTheShareThatTheyWereReplaced`.

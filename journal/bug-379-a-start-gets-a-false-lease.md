@@ -11,6 +11,6 @@ A topology from before the survivor's join has the same hole. So from version 2 
 
 **Cost.** 8 bytes in a hello, which is sent again at each change of members.
 
-**What is left.** At version 1, a node that has missed the survivor's join has a lease until it hears of that.
+**The rest.** At version 1, a node that had missed the survivor's join kept a lease. Hellos now have the epoch [at any version](bug-237-replaced-majority.md).
 
 **Tests.** `LeaseTest.aStartOnAnEmptyFolderGivesNoLease`, and the cases marked B379 in `NodeGenerationTest`.

@@ -12,12 +12,15 @@ import java.util.TreeMap;
 /**
  * What a node shows a peer in its hello. Addresses are hashes, as in {@link PeerAddresses}.
  *
+ * <p>The last two components travel among the described addresses, as halves under negative ids.
+ * Release 0.1.0 ignores those, and would refuse a longer hello, so they need no cluster version.
+ *
  * @param address the sender's own
  * @param standing what the sender's topology has under the receiver's id
  * @param receiverAddress where it has that member, or 0
  * @param described the sender's description, until its topology has the sender at {@code address}
  * @param receiverSerial that of the receiver's latest start, by {@link PeerStarts}
- * @param membershipEpoch see {@link Membership#epoch}. If the last two are 0, they are not sent
+ * @param membershipEpoch see {@link Membership#epoch}
  */
 record Credentials(
     GenerationState state,
@@ -27,6 +30,9 @@ record Credentials(
     Map<Integer, Integer> described,
     long receiverSerial,
     long membershipEpoch) {
+  private static final int SERIAL_ID = -2;
+  private static final int EPOCH_ID = -4;
+
   enum Standing {
     NO_TOPOLOGY,
     MEMBER,
@@ -38,11 +44,15 @@ record Credentials(
     var out = ByteBuffer.allocate(Admission.MOST_BYTES);
     GenerationCodec.write(state, out);
     out.putInt(address).put((byte) standing.ordinal()).putInt(receiverAddress);
-    out.put((byte) described.size());
-    described.forEach((id, hash) -> out.putInt(id).putInt(hash));
-    if (receiverSerial != 0 || membershipEpoch != 0) {
-      out.putLong(receiverSerial).putLong(membershipEpoch);
+    var entries = new TreeMap<>(described);
+    putHalves(entries, SERIAL_ID, receiverSerial);
+    putHalves(entries, EPOCH_ID, membershipEpoch);
+    while (entries.size() > PeerAddresses.MOST_NODES) {
+      // The addresses are only a sample.
+      entries.pollLastEntry();
     }
+    out.put((byte) entries.size());
+    entries.forEach((id, value) -> out.putInt(id).putInt(value));
     return Bytes.wrap(Arrays.copyOf(out.array(), out.position()));
   }
 
@@ -59,9 +69,8 @@ record Credentials(
       for (int left = GenerationCodec.countIn(in, PeerAddresses.MOST_NODES); left > 0; left--) {
         described.put(in.getInt(), in.getInt());
       }
-      boolean hasMore = in.hasRemaining();
-      long serial = hasMore ? in.getLong() : 0;
-      long epoch = hasMore ? in.getLong() : 0;
+      long serial = removeHalves(described, SERIAL_ID);
+      long epoch = removeHalves(described, EPOCH_ID);
       return in.hasRemaining()
           ? Optional.empty()
           : Optional.of(
@@ -69,5 +78,22 @@ record Credentials(
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       return Optional.empty();
     }
+  }
+
+  private static void putHalves(Map<Integer, Integer> entries, int id, long value) {
+    int[] halves = {(int) (value >>> Integer.SIZE), (int) value};
+    for (int half = 0; half < halves.length; half++) {
+      if (halves[half] != 0) {
+        entries.put(id + half, halves[half]);
+      }
+    }
+  }
+
+  private static long removeHalves(Map<Integer, Integer> entries, int id) {
+    long high = entries.getOrDefault(id, 0);
+    long low = Integer.toUnsignedLong(entries.getOrDefault(id + 1, 0));
+    entries.remove(id);
+    entries.remove(id + 1);
+    return (high << Integer.SIZE) | low;
   }
 }

@@ -7,7 +7,6 @@ import dev.piecewise.store.server.generation.Credentials.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -63,15 +62,15 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
             .collect(Collectors.toMap(ClusterMember::id, member -> member.addresses().peer())));
   }
 
-  Credentials credentialsFor(int peer, GenerationState state, OptionalLong peerSerial) {
+  Credentials credentialsFor(int peer, GenerationState state, long peerSerial) {
     return new Credentials(
         state,
         ownAddress(),
         standingOf(peer),
         addressOf(peer).map(String::hashCode).orElse(0),
         isAtHome() ? Map.of() : addresses().described(),
-        peerSerial.orElse(0),
-        peerSerial.isPresent() ? epoch() : 0);
+        peerSerial,
+        epoch());
   }
 
   /** Whether a peer is of a copy of this cluster, which runs at other addresses. */

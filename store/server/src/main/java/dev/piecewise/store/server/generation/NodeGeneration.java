@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
@@ -44,9 +43,9 @@ public final class NodeGeneration implements Admission {
 
     void failed(UncheckedIOException failure);
 
-    /** The serial of that peer's latest start, or 0. Empty while hellos are those of version 1. */
-    default OptionalLong startOf(int peer) {
-      return OptionalLong.empty();
+    /** The serial of that peer's latest start, or 0. */
+    default long startOf(int peer) {
+      return 0;
     }
 
     /** A peer knows a start of this node with that serial. None of its messages has passed yet. */
@@ -184,8 +183,7 @@ public final class NodeGeneration implements Admission {
   @Override
   public Bytes credentialsFor(int peer) {
     return membership
-        .credentialsFor(
-            peer, state, listener == null ? OptionalLong.empty() : listener.startOf(peer))
+        .credentialsFor(peer, state, listener == null ? 0 : listener.startOf(peer))
         .encode();
   }
 

@@ -17,9 +17,6 @@ import java.util.zip.CRC32C;
  * folder keeps them over a restart. Any thread may call this.
  */
 public final class PeerStarts {
-  /** The cluster's version from which hellos carry them. */
-  public static final int VERSION = 2;
-
   /** A removed node's marks are dropped, so its removal stands for a start that none can follow. */
   static final long REMOVED = Long.MAX_VALUE;
 

@@ -26,7 +26,6 @@ import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
@@ -37,7 +36,6 @@ final class GenerationWiring implements AutoCloseable {
   private final NodeLease lease = new NodeLease(Uptime.SYSTEM);
   private final ProcessFence fence = lease.fence();
   private final PeerStarts peerStarts;
-  private final NodeVersion version;
 
   private boolean hasTopology;
 
@@ -47,10 +45,8 @@ final class GenerationWiring implements AutoCloseable {
   private LeaseRenewer renewer;
   private WitnessForwarding forwarding;
 
-  GenerationWiring(ClusterConfig config, int id, Path folder, NodeVersion version)
-      throws IOException {
+  GenerationWiring(ClusterConfig config, int id, Path folder) throws IOException {
     this.folder = folder;
-    this.version = version;
     peerStarts = new PeerStarts(folder);
     generation = new NodeGeneration(folder, Node.hasStores(folder), id, config.peerAddresses());
     redirect = new WitnessRedirect(folder);
@@ -121,10 +117,8 @@ final class GenerationWiring implements AutoCloseable {
           }
 
           @Override
-          public OptionalLong startOf(int peer) {
-            return version.report().cluster() < PeerStarts.VERSION
-                ? OptionalLong.empty()
-                : OptionalLong.of(peerStarts.serialOf(peer, generation.state().current().id()));
+          public long startOf(int peer) {
+            return peerStarts.serialOf(peer, generation.state().current().id());
           }
 
           @Override

@@ -102,7 +102,7 @@ public final class StoreNode implements AutoCloseable {
         new WitnessAccess(this.folder, config.founding() == null ? "" : config.founding().id());
     try {
       this.version = new NodeVersion(Release.THIS, this.folder, Node.hasStores(this.folder));
-      this.generations = new GenerationWiring(config, id, this.folder, version);
+      this.generations = new GenerationWiring(config, id, this.folder);
     } catch (IOException failure) {
       throw cannotUse(folder, failure);
     }

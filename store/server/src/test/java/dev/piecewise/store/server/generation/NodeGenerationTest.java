@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,13 +161,26 @@ class NodeGenerationTest implements NodeGeneration.Listener {
     assertThat(survivorsOf(node).roundTrip().apply(1)).isCompleted();
   }
 
-  private static LeaseRenewer.Peers survivorsOf(NodeGeneration node) {
-    return node.possibleSurvivors(_ -> completedFuture(null)).orElseThrow();
+  /** B237, B379. Release 0.1.0 refuses any byte after the addresses, and more than 24 of them. */
+  @Test
+  void aHelloHasTheStartAndTheEpochInTheFormOfVersion1() {
+    var addresses = new TreeMap<Integer, Integer>();
+    for (int id = 0; id < PeerAddresses.MOST_NODES; id++) {
+      addresses.put(id, id);
+    }
+    var state = GenerationState.FOUNDED;
+    var plain = new Credentials(state, 1, Credentials.Standing.MEMBER, 2, addresses, 0, 0);
+    var full = new Credentials(state, 1, plain.standing(), 2, addresses, 0x1a2_f000_0003L, 4);
+
+    assertThat(full.encode().length()).isEqualTo(plain.encode().length());
+    Credentials read = Credentials.decode(full.encode()).orElseThrow();
+    assertThat(read.receiverSerial()).isEqualTo(full.receiverSerial());
+    assertThat(read.membershipEpoch()).isEqualTo(full.membershipEpoch());
+    assertThat(read.described()).isEqualTo(addresses.headMap(21));
   }
 
-  @Override
-  public OptionalLong startOf(int peer) {
-    return OptionalLong.of(0);
+  private static LeaseRenewer.Peers survivorsOf(NodeGeneration node) {
+    return node.possibleSurvivors(_ -> completedFuture(null)).orElseThrow();
   }
 
   private NodeGeneration start(int node, Map<Integer, String> described) throws IOException {
