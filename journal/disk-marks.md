@@ -15,7 +15,7 @@ and all three go back (K3). Both ended `healthy`, with old data. The argument wa
 | **Each node adds its own start to the witness** | Chosen. The leader logs those that it finds with each record, and a new leader answers no node until it has tried that once |
 
 The third lets a copy of the folders write to the live cluster's witness, which would make the live disks old. So a disk that is copied, erased or old records nothing there. It counts without a recorded start until the directory is back.
-That is a gap only for replicas that a leader has cleared since, while the directory stays down, and for those beside an erased mark.
+That is a gap only for replicas that a leader has cleared since, while the directory stays down, and for those beside an erased mark. It was closed as [B398](bug-398-unrecorded-disks-go-back.md).
 
 ## What a mark is
 

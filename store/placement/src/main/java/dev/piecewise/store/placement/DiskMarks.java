@@ -22,6 +22,9 @@ final class DiskMarks {
   private MarkHistory history;
   private DiskVerdict verdict = DiskVerdict.WAITING;
 
+  /** The last mark of the start before, if that could put none in the witness, or null. */
+  private DiskMark unwitnessed;
+
   /** The last mark that this start has written. Null before the first comparison. */
   private DiskMark written;
 
@@ -34,6 +37,9 @@ final class DiskMarks {
     this.localReplicas = localReplicas;
     if (disk.get(DirectoryRows.MARKS) instanceof MarkHistory stored) {
       history = stored.at(place);
+      if (stored.standing() != Standing.ORIGINAL && !stored.starts().isEmpty()) {
+        unwitnessed = stored.starts().getLast();
+      }
     } else if (isEmpty) {
       // Stored at once, or the topology that comes next would make this an unmarked disk.
       history = MarkHistory.erased(place, context.incarnation());
@@ -66,12 +72,21 @@ final class DiskMarks {
     return history.marksBeyond(onRecord);
   }
 
-  /** Those made after the disk was copied: by one of its starts, or by one that followed them. */
+  /** Whether the disk last ran as a copied, erased or old one, and none of these marks shows it. */
+  boolean ranUnrecorded(List<DiskMark> onRecord) {
+    return unwitnessed != null && onRecord.stream().noneMatch(unwitnessed::continues);
+  }
+
+  /** Whether it was found to be behind, and the directory has logged no start since. */
+  boolean isStillOld() {
+    return history.standing() == Standing.OLD;
+  }
+
+  /**
+   * Those that the disk lacks. A later start of its own is no excuse: it may not have seen them.
+   */
   List<DiskMark> madeElsewhere(List<DiskMark> onRecord) {
-    return onRecord.stream()
-        .filter(it -> history.knowsStartOf(it) || it.serial() > history.previousSerial())
-        .filter(it -> !history.covers(it))
-        .toList();
+    return onRecord.stream().filter(it -> !history.covers(it)).toList();
   }
 
   /** The mark to show. There is none until the outcome of the last comparison is durable. */
@@ -113,12 +128,16 @@ final class DiskMarks {
 
   /** Unless the disk has been compared, takes it to be behind a start that it does not know. */
   void distrust(Context context) {
-    if (verdict == DiskVerdict.WAITING && !history.isErased()) {
+    if (verdict == DiskVerdict.WAITING && (!history.isErased() || unwitnessed != null)) {
       long unknown = ~context.incarnation();
       compare(
           List.of(
               new DiskMark(
-                  context.self().node(), history.lastSerial() + 1, unknown, Long.MAX_VALUE)),
+                  context.self().node(),
+                  history.lastSerial() + 1,
+                  unknown,
+                  Long.MAX_VALUE,
+                  history.disk())),
           context);
     }
   }

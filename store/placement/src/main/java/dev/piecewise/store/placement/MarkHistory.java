@@ -60,11 +60,6 @@ public record MarkHistory(
             .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
   }
 
-  /** Whether the start that wrote a mark ran on this disk. */
-  boolean knowsStartOf(DiskMark recorded) {
-    return starts.stream().anyMatch(own -> own.start() == recorded.start());
-  }
-
   /** For about how many ticks the disk has run beyond the latest of these marks. */
   long marksBeyond(List<DiskMark> onRecord) {
     long beyond = 0;
@@ -77,11 +72,6 @@ public record MarkHistory(
       }
     }
     return beyond;
-  }
-
-  /** That of the start before the last. */
-  long previousSerial() {
-    return starts.size() < 2 ? 0 : starts.get(starts.size() - 2).serial();
   }
 
   long lastSerial() {
@@ -113,9 +103,10 @@ public record MarkHistory(
     return new MarkHistory(starts, coversBelow, place, Standing.OLD, disk, isErased);
   }
 
-  /** The directory has logged its last start, which has replaced every mark of an earlier disk. */
+  /** The directory has logged its last start, which has replaced every mark that it lost. */
   MarkHistory logged() {
-    long covered = isErased ? Math.max(coversBelow, lastSerial()) : coversBelow;
+    long covered =
+        isErased || standing == Standing.OLD ? Math.max(coversBelow, lastSerial()) : coversBelow;
     return new MarkHistory(starts, covered, place, Standing.ORIGINAL, disk, false);
   }
 }

@@ -221,11 +221,17 @@ final class RestartCheck {
   }
 
   private void compareUnlessStale(List<DiskMark> onRecord, Context context) {
+    boolean seemsCurrent = marks.verdict() == DiskVerdict.WAITING && marks.covers(onRecord);
+    // Leaders may have refilled such a disk and counted on it, so it may be from any time since.
+    boolean ranUnrecorded =
+        seemsCurrent && rules.recordsEveryMark() && marks.ranUnrecorded(onRecord);
+    if (ranUnrecorded && marks.isStillOld()) {
+      marks.distrust(context);
+    }
     isRecordStale =
-        marks.verdict() == DiskVerdict.WAITING
-            && marks.isOriginal()
-            && marks.covers(onRecord)
-            && marks.marksBeyond(onRecord) >= rules.staleAtMarks();
+        marks.isOriginal()
+            ? seemsCurrent && marks.marksBeyond(onRecord) >= rules.staleAtMarks()
+            : ranUnrecorded && !marks.isStillOld();
     if (isRecordStale) {
       context.mark("stale record found");
     } else {
@@ -455,21 +461,27 @@ final class RestartCheck {
     }
   }
 
-  /** The directory's mark has replaced every other start that is not above it. */
-  private static List<DiskMark> marksIn(Witness.Contents contents, int node) {
-    var marks = new ArrayList<DiskMark>();
+  /**
+   * The directory's mark has replaced every other start that is not above it, unless nodes record
+   * marks of which the directory may never hear.
+   */
+  private List<DiskMark> marksIn(Witness.Contents contents, int node) {
+    var onRecord = new ArrayList<DiskMark>();
     if (contents.latest().filter(record -> record.topology().isRemoved(node)).isPresent()) {
       // The directory is about to drop its mark. Until then too, it must learn that it is to stop.
-      return marks;
+      return onRecord;
     }
     contents.latest().stream()
         .flatMap(record -> record.marks().stream())
         .filter(mark -> mark.node() == node)
-        .forEach(marks::add);
-    long logged = marks.isEmpty() ? 0 : marks.getFirst().serial();
-    marks.replaceAll(
+        .forEach(onRecord::add);
+    long logged = onRecord.isEmpty() ? 0 : onRecord.getFirst().serial();
+    onRecord.replaceAll(
         mark -> contents.starts().stream().reduce(mark, (a, b) -> b.continues(a) ? b : a));
-    contents.starts().stream().filter(start -> start.serial() > logged).forEach(marks::add);
-    return marks;
+    contents.starts().stream().filter(start -> start.serial() > logged).forEach(onRecord::add);
+    if (rules.recordsEveryMark() && marks.isOriginal()) {
+      onRecord.addAll(marks.madeElsewhere(contents.starts()));
+    }
+    return onRecord;
   }
 }

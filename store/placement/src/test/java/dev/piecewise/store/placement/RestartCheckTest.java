@@ -437,6 +437,68 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  /** B395. */
+  @Test
+  void norAfterAStartThatEndedBeforeItHadReadTheWitness() {
+    DiskMark missed = restartTwiceBehindAStart();
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    node.receive(new Witness.Contents(WITNESS, Optional.empty(), List.of(missed)));
+    node.finishSyncs();
+
+    assertLostAndThenListed();
+  }
+
+  /** B395. */
+  @Test
+  void norDoesItsRecordOfSuchAStartInTheWitness() {
+    DiskMark missed = restartTwiceBehindAStart();
+    DiskMark logged = ((MarkHistory) node.snapshot().get(DirectoryRows.MARKS)).starts().getLast();
+    node.pass(2);
+    var record = new WitnessRecord(1, FOUNDING, List.of(logged));
+    node.receive(new Witness.Contents(WITNESS, Optional.of(record), List.of(missed)));
+    node.finishSyncs();
+
+    assertLostAndThenListed();
+  }
+
+  /** B398. */
+  @Test
+  void anErasedDiskThatHasRunWithoutTheDirectoryIsInDoubtAtItsNextStart() {
+    node.rules = RestartRules.AFTER_A_STOP;
+    node.restartOn(Map.of());
+    hearWitness(FOUNDING);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
+
+    node.restart();
+    hearWitness(FOUNDING);
+    assertThat(notices()).startsWith(new ReplicaLifecycle.DiskInDoubt(true));
+    assertThat(node.status().witnessProblem()).contains(RestartRules.STALE_RECORD);
+  }
+
+  /** B398. */
+  @Test
+  void andAnOldOneIsLostAgain() {
+    node.rules = RestartRules.AFTER_A_STOP;
+    node.restartOn(oldDisk);
+    hearWitness(FOUNDING);
+    node.receive(new ReplicaLifecycle.RollbackStored(0));
+    node.pass(2);
+
+    node.restart();
+    hearWitness(FOUNDING);
+    assertLostAndThenListed();
+  }
+
+  private DiskMark restartTwiceBehindAStart() {
+    node.rules = RestartRules.AFTER_A_STOP;
+    node.restart();
+    hearDirectory(Optional.of(recorded));
+    hearDirectory(node.reported());
+    node.restart();
+    return new DiskMark(recorded.node(), recorded.serial() + 1, -77, 5, recorded.disk());
+  }
+
   /** B236. */
   @Test
   void aDirectoryThatLacksTheLatestMarksDoesNotVouchAlone() {
