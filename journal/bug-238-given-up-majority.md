@@ -26,6 +26,8 @@ The cost: such a cluster waits for `resume` once half of those nodes are out, an
 - The cluster has no witness, and they are most of its nodes and were never paused. It is the same pair: the death of any one node would have to stop all shards until `resume`, or `recover` would have to refuse a minority, which is what it is for.
 - All nodes lose the share, and `recover` runs on copies. Or only the share is out, which would then have to stop every commit.
 
+The second has a price that could be paid, by demanding a round trip with all peers there too. It is not paid, since such a cluster would no longer outlive the death of one node, which is the store's first promise. And each death would need `resume`, after which the two that go on are again a majority that `recover` can give up unnoticed. Naming a witness closes the case at no such cost.
+
 A hypervisor that hides a freeze from the guest's uptime also stretches the lease, by at most 3 s of running time.
 
 **Tests.** `LeaseTest`, and `WitnessPollerTest` and `NodeLeaseTest`, which have clocks of their own. `given-up-without-a-witness.py` is expected to fail. The check `lease.recovery` runs the real lease by a clock of its model's.
