@@ -26,7 +26,7 @@ Afterwards a topology that lacks the era goes nowhere. Its host replaces it, whe
 **What cannot be decided.** Nodes that all go back *in place* begin an era without knowing it. If a folder then turns up that knows nodes which they do not, the cluster may be living on at those nodes:
 this is [B26](bug-26-former-nodes-that-are-cut-off.md), seen from the other side. So only an era that `recover` began holds against such a folder. Otherwise its topology is taken, and a shard that it had moved stops
 until the operator has chosen. Only if most of that shard's nodes return with the same history does it serve from them, as it must in the case of B26. The same goes while no era has begun, because a node that may hold replicas
-has been down since the restore. `known-issues/run B16` shows the stop.
+has been down since the restore. Today that takes a witness that has gone back too. Both histories then have confirmed writes, and the late folder is the only evidence of that, so no rule may choose. `later-folder-returns-late.py` shows the stop, and is expected to fail.
 
 **Tests.** `RestoredDisksTest` drives three replicas through a Tuesday with no, one and three restarts, beside a leader and in a restart of all, and has the checker search from those disks.
 `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` does it with a move and a split on real processes, in place. The checker's own faults cannot make this defect, since its old disks never come from another history.

@@ -60,6 +60,7 @@ public final class WitnessCommand implements Callable<Integer> {
     }
     requireLeases(cluster);
     if (folder.isPresent()) {
+      requireNoneReplaced(cluster);
       var requests = new WitnessRequests(cluster.config(), change.target().secret());
       List<Integer> nodes = List.copyOf(cluster.reports().keySet());
       requireNone(requests.askAll(nodes.subList(0, 1), _ -> List.of("RESERVE", location)));
@@ -106,6 +107,22 @@ public final class WitnessCommand implements Callable<Integer> {
     return nodes.isEmpty()
         ? Optional.empty()
         : Optional.of("the witness has no mark of " + Diagnosis.name(nodes) + " yet");
+  }
+
+  /** A new witness may lack the clones' starts, and would refute the peers that report them. */
+  private static void requireNoneReplaced(ClusterSnapshot cluster) {
+    List<Integer> nodes =
+        cluster.reports().values().stream()
+            .filter(it -> it.disk().lease().replaced())
+            .map(NodeReport::id)
+            .sorted()
+            .toList();
+    if (!nodes.isEmpty()) {
+      throw new Exit(
+          Exit.FAILED,
+          "clones may have replaced some running processes. Restart %s first."
+              .formatted(Diagnosis.name(nodes)));
+    }
   }
 
   private static void requireNone(SortedMap<Integer, String> problems) {

@@ -134,6 +134,9 @@ class LeaseTest {
       for (int node : MAJORITY) {
         cluster.await("it is told", _ -> cluster.log(node).contains("a peer has seen another"));
       }
+      // B396.
+      assertThat(cluster.run("witness", dir.resolve("next"), "--timeout=10s").err())
+          .contains("Restart nodes 0 and 1 first");
       assertNeverAnswers(cluster.connect(0), "k");
       assertNeverAnswers(cluster.connect(2), "k");
     }
