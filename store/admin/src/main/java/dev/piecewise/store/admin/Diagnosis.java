@@ -165,7 +165,8 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     }
     if (causes.containsKey(FENCED)) {
       steps.add(
-          "restart %s once no other process has the same id".formatted(name(causes.get(FENCED))));
+          "restart %s once no other process has the same id, and any witness is in reach"
+              .formatted(name(causes.get(FENCED))));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
     boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG, OLD_DISK).size() > voters;

@@ -120,7 +120,8 @@ public final class WitnessCommand implements Callable<Integer> {
     if (!nodes.isEmpty()) {
       throw new Exit(
           Exit.FAILED,
-          "clones may have replaced some running processes. Restart %s first."
+          ("clones may have replaced %s. Bring the witness back, or else first start each on an"
+                  + " empty folder.")
               .formatted(Diagnosis.name(nodes)));
     }
   }

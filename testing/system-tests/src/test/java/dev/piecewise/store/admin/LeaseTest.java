@@ -136,7 +136,7 @@ class LeaseTest {
       }
       // B396.
       assertThat(cluster.run("witness", dir.resolve("next"), "--timeout=10s").err())
-          .contains("Restart nodes 0 and 1 first");
+          .contains("clones may have replaced nodes 0 and 1");
       assertNeverAnswers(cluster.connect(0), "k");
       assertNeverAnswers(cluster.connect(2), "k");
     }
