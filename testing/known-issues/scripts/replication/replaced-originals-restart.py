@@ -1,5 +1,5 @@
 """All nodes lose the share. Clones of nodes 0 and 1 confirm a write with node 2, at a site that has it. Node 2 comes back and tells the originals,
-which stop answering. They are restarted while the share is still away, and must not serve the old value. Control: on empty folders."""
+which stop answering. They are restarted, and another witness is named. They must not serve the old value. Control: on empty folders."""
 from scenes import *
 from machines import Machines
 c = Machines(range(6), flags=["--no-balance"])
@@ -22,5 +22,6 @@ c.kill(0, 1)
 if CONTROL: shutil.rmtree(c.data(0)); shutil.rmtree(c.data(1))
 c.run(0, 1)
 if CONTROL: c.recover("--witness", c.root + "/next")
+else: c.verb("witness", c.root + "/next")
 read = insist(0, "GET", "k", limit=25); explain(c)
 finish(int(read == "old"), "after OK for 'new', a read gets %r" % (read,))
