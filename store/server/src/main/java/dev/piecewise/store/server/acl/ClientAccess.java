@@ -33,7 +33,8 @@ public final class ClientAccess {
   /** In place of {@code PIECEWISE NODE}, for a client that may not see which keys are in doubt. */
   public static final String NODE_WITHOUT_KEYS = "NODE-WITHOUT-KEYS";
 
-  private static final Problem NOT_LOGGED_IN = new Problem("NOAUTH Authentication required.");
+  public static final Problem NOT_LOGGED_IN = new Problem("NOAUTH Authentication required.");
+
   private static final Problem WRONG_PASSWORD =
       new Problem("WRONGPASS invalid username-password pair or user is disabled.");
   private static final Problem NO_PASSWORD =

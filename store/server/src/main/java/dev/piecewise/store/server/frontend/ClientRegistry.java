@@ -16,11 +16,14 @@ import org.slf4j.LoggerFactory;
 /**
  * All of a node's clients, and the memory that each holds. Every client has limits of its own, but
  * thousands at their limits would still fill the heap. Making them wait would not do, since half a
- * request frees nothing until it is whole. So one is closed: the one that has held most for
+ * request frees nothing until it is whole. So one is evicted: the one that has held most for
  * longest, which is one that has stalled, and not one that is just sending something large.
  *
  * <p>What a closed client held is free only once its thread has caught up. It counts until then, or
  * a busy node would take in new requests faster than it got rid of the old.
+ *
+ * <p>The unsent replies of a client that would repeat its writes without them are <em>owed</em>. No
+ * eviction frees those, so they get half of the budget, and large ones are refused beyond that.
  */
 final class ClientRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
@@ -37,6 +40,8 @@ final class ClientRegistry {
   private final Map<Channel, Long> leaving = new HashMap<>();
 
   private long leavingBytes;
+  private final Map<Channel, Long> owed = new HashMap<>();
+  private volatile long owedBytes;
   private volatile long totalBytes;
   private boolean isStopping;
   private long admitted;
@@ -70,7 +75,7 @@ final class ClientRegistry {
 
   /** The new client's session, with an id from 1 up, or null if the node is full or stopping. */
   synchronized ClientSession admit(Channel client) {
-    if (isStopping || holdings.size() >= maxClients) {
+    if (isStopping || sessions.size() >= maxClients) {
       rejected++;
       return null;
     }
@@ -98,11 +103,28 @@ final class ClientRegistry {
 
   synchronized long heldBy(Channel client) {
     Holding held = holdings.get(client);
-    return held == null ? 0 : held.bytes();
+    return (held == null ? 0 : held.bytes()) + owed.getOrDefault(client, 0L);
   }
 
   synchronized void remove(Channel client) {
     sessions.remove(client);
+    awaitRelease(client);
+  }
+
+  /** Has the client's socket give up all that it holds, but for what it owes. */
+  synchronized void evict(Channel client) {
+    if (holdings.containsKey(client)) {
+      awaitRelease(client);
+      evicted++;
+      if (client.pipeline().get(ClientSocket.class) == null) {
+        var _ = client.close();
+      } else {
+        client.pipeline().fireUserEventTriggered(new ClientSocket.Evicted());
+      }
+    }
+  }
+
+  private void awaitRelease(Channel client) {
     Holding held = holdings.remove(client);
     if (held != null) {
       heldBytes -= held.bytes();
@@ -115,7 +137,7 @@ final class ClientRegistry {
   synchronized void release(Channel client) {
     Long held = leaving.remove(client);
     leavingBytes -= held == null ? 0 : held;
-    totalBytes = heldBytes + leavingBytes;
+    recount();
   }
 
   /** Whether the budget is exceeded. That ends by itself, as closed clients are released. */
@@ -128,34 +150,56 @@ final class ClientRegistry {
     return totalBytes > budgetBytes / 8;
   }
 
+  boolean mayOweLargeReplies() {
+    return owedBytes < budgetBytes / 2;
+  }
+
   synchronized void nowHolds(Channel client, long bytes) {
     Holding before = holdings.get(client);
     if (before != null) {
-      replace(client, before, bytes);
+      boolean afresh = before.bytes() == 0 || bytes < before.bytes();
+      holdings.put(client, new Holding(bytes, afresh ? System.nanoTime() : before.sinceNanos()));
+      heldBytes += bytes - before.bytes();
     } else if (leaving.containsKey(client) && leaving.get(client) < bytes) {
       leavingBytes += bytes - leaving.put(client, bytes);
     }
-    totalBytes = heldBytes + leavingBytes;
+    keepToBudget();
   }
 
-  private void replace(Channel client, Holding before, long bytes) {
-    long nowNanos = System.nanoTime();
-    boolean afresh = before.bytes() == 0 || bytes < before.bytes();
-    holdings.put(client, new Holding(bytes, afresh ? nowNanos : before.sinceNanos()));
-    heldBytes += bytes - before.bytes();
-    while (heldBytes > budgetBytes) {
+  /** A socket that closes reports 0, as its writes fail. */
+  synchronized void nowOwes(Channel client, long bytes) {
+    Long before = bytes == 0 ? owed.remove(client) : owed.put(client, bytes);
+    long growth = bytes - (before == null ? 0 : before);
+    owedBytes += growth;
+    if (growth > 0 && owedBytes - growth > mostOwedBytes()) {
+      LOG.warn("Closing client {}: even small replies have no room", client.remoteAddress());
+      var _ = client.close();
+    }
+    keepToBudget();
+  }
+
+  private long mostOwedBytes() {
+    return budgetBytes / 4 * 3;
+  }
+
+  private void keepToBudget() {
+    while (heldBytes + Math.min(owedBytes, mostOwedBytes()) > budgetBytes) {
+      long nowNanos = System.nanoTime();
       var worst =
           Collections.max(
               holdings.entrySet(), Comparator.comparingDouble(it -> it.getValue().blame(nowNanos)));
-      Channel victim = worst.getKey();
       LOG.warn(
           "Closing client {}, which holds {} bytes: clients are out of memory",
-          victim.remoteAddress(),
+          worst.getKey().remoteAddress(),
           worst.getValue().bytes());
-      remove(victim);
-      evicted++;
-      var _ = victim.close();
+      evict(worst.getKey());
     }
+    recount();
+  }
+
+  /** What is owed beyond its limit is left out, since it may never be freed. */
+  private void recount() {
+    totalBytes = heldBytes + leavingBytes + Math.min(owedBytes, mostOwedBytes());
   }
 
   /** The most that one client may send ahead of what is parsed. */
@@ -169,10 +213,10 @@ final class ClientRegistry {
   }
 
   synchronized List<Channel> all() {
-    return List.copyOf(holdings.keySet());
+    return List.copyOf(sessions.keySet());
   }
 
   synchronized Census census() {
-    return new Census(holdings.size(), maxClients, admitted, rejected, evicted, heldBytes);
+    return new Census(sessions.size(), maxClients, admitted, rejected, evicted, heldBytes + owedBytes);
   }
 }

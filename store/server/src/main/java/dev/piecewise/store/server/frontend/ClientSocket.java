@@ -1,12 +1,11 @@
 package dev.piecewise.store.server.frontend;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Endpoints;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.coordinator.ClientShare;
+import dev.piecewise.store.server.acl.ClientAccess;
 import dev.piecewise.store.server.acl.ScreenedRequest;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.CommandTable;
@@ -91,6 +90,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** As an event in the pipeline: begin an {@link OrderlyClose}. */
   record Drain(CompletableFuture<OrderlyClose.Outcome> outcome) {}
 
+  /** As an event in the pipeline: the client's memory is needed. */
+  record Evicted() {}
+
   /** The weight of the replies that wait in the connection, as an event in the pipeline. */
   record HeldReplies(long bytes) {}
 
@@ -98,7 +100,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private final ClientSession clientSession;
   private final Shared shared;
   private final Consumer<SocketProtocol.Input> connection;
-  private final RequestReader reader = new RequestReader();
+  private RequestReader reader = new RequestReader();
   private final ReplyWriter writer;
   private final RequestBacklog requestBacklog = new RequestBacklog();
   private final UnparsedInput unparsedInput = new UnparsedInput();
@@ -110,7 +112,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean inputEnded;
   private boolean saidGoodbye;
   private boolean lingering;
-  private boolean wroteWhileLingering;
+  private boolean wroteAfterGoodbye;
   private boolean answeringItself;
   private boolean owesRoom;
   private boolean resting;
@@ -119,7 +121,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private OrderlyClose closing;
 
   private boolean refusesWork;
-  private boolean cutsAPipeline;
+  private boolean isEvicted;
+  private final CompletableFuture<Void> evictionEnded = new CompletableFuture<>();
+
+  /** Null unless the node has ended the input where a pipeline may have been under way. */
+  private PipelineCut cut;
 
   /** Null unless the client's library times whole pipelines, and one is under way. */
   private TimedPipeline pipeline;
@@ -129,6 +135,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private long heldReplyBytes;
   private long unsentBytes;
   private long reportedBytes;
+  private long reportedOwedBytes;
 
   /** Null while no replies are waiting for the client. */
   private Future<?> stallCheck;
@@ -152,11 +159,17 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     this.writer = new ReplyWriter(clientSession);
   }
 
+  /** Completes when an evicted client needs its connection no more, though its socket stays. */
+  CompletableFuture<Void> evictionEnded() {
+    return evictionEnded;
+  }
+
   /** Once a client has shut down its side, Netty reads all that is left, even if told not to. */
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     noteTraffic();
-    wroteWhileLingering = lingering;
+    noteProgress();
+    wroteAfterGoodbye = saidGoodbye;
     if (pipeline != null) {
       pipeline.noteRead(InputAge.ofLatestRead(channel), in);
     }
@@ -195,10 +208,13 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean lacksMemoryFor(long inputBytes) {
-    return shared.clients().isOverdrawn() && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
+    return !isEvicted && shared.clients().isOverdrawn() && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
   }
 
   private boolean wantsInput() {
+    if (isEvicted || tellsOfACut()) {
+      return saidGoodbye && !inputEnded;
+    }
     boolean readsAhead =
         (stalledSeconds > 0 && hasRoomToReadAhead())
             || (timer.exists() && shared.clients().hasRoomToSpare());
@@ -229,9 +245,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
     if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
       LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
-      var _ = channel.close();
+      shared.clients().evict(channel);
     } else {
-      channel.config().setAutoRead(wantsInput());
+      proceed();
       watchForStall();
     }
   }
@@ -270,7 +286,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
           ScreenedRequest screened = screen(words, shared.commands().parse(words));
           if (closing != null && endsInputBefore(screened.request())) {
             saidGoodbye = true;
-            cutsAPipeline = closing.hasNoTimeFor(0);
+            cut = closing.hasNoTimeFor(0) ? PipelineCut.STOP : null;
           } else if (requestBacklog.isShedding()
               && screened.request() instanceof Call call
               && call.mayOverlap()) {
@@ -386,8 +402,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       heldReplyBytes = bytes;
       reportMemory();
     } else if (event instanceof Drain(CompletableFuture<OrderlyClose.Outcome> outcome)) {
-      closing = new OrderlyClose(loopMillis());
-      goOnClosing(outcome);
+      boolean isExtended = closing != null;
+      closing = isExtended ? closing : new OrderlyClose(loopMillis());
+      goOnClosing(outcome, isExtended);
+    } else if (event instanceof Evicted) {
+      leave();
     } else if (event instanceof ChannelInputShutdownEvent
         || SslCloseCompletionEvent.SUCCESS.equals(event)) {
       // A client that has only finished sending, as a shell pipe does, still gets its replies.
@@ -408,39 +427,89 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = channel.close();
   }
 
-  private void goOnClosing(CompletableFuture<OrderlyClose.Outcome> outcome) {
-    closing.advanceTo(loopMillis());
-    if (!refusesWork
-        && (closing.refusesWork(unparsedInput.refusalMillis())
-            || !shared.mayServe().getAsBoolean())) {
+  /**
+   * A client that would repeat its writes gets a reply to each request that was taken. That begins
+   * in a task of its own, since an eviction may come in the middle of parsing.
+   */
+  private void leave() {
+    if (!timer.mayRepeatWrites()) {
+      var _ = channel.close();
+      return;
+    }
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              isEvicted = true;
+              refuseWork();
+              proceed();
+            });
+  }
+
+  /** No line keeps Redisson from resending, so the rest of a batch that has begun is refused. */
+  private void dropInput() {
+    if (!saidGoodbye) {
+      if (timer.needsAllRepliesSoon()
+          && !unparsedInput.isEmpty()
+          && TimedPipeline.mayHaveBegun(unparsedInput.refusalMillis())) {
+        return;
+      }
+      saidGoodbye = true;
+      cut = PipelineCut.MEMORY;
+    }
+    if (!isAllParsed()) {
+      unparsedInput.clear();
+      reader = new RequestReader();
+    }
+    if (requestBacklog.isEmpty()) {
+      evictionEnded.complete(null);
+    }
+  }
+
+  private void refuseWork() {
+    if (!refusesWork) {
       refusesWork = true;
       connection.accept(new SocketProtocol.Paused(Long.MAX_VALUE));
     }
+  }
+
+  private void goOnClosing(CompletableFuture<OrderlyClose.Outcome> outcome, boolean isExtended) {
+    closing.advanceTo(loopMillis());
+    if (closing.refusesWork(unparsedInput.refusalMillis()) || !shared.mayServe().getAsBoolean()) {
+      refuseWork();
+    }
     proceed();
+    outcomeOfClosing()
+        .filter(it -> !(isExtended && it == OrderlyClose.Outcome.SLOW))
+        .ifPresent(outcome::complete);
+    if (!outcome.isDone() && channel.isActive()) {
+      Runnable again = () -> goOnClosing(outcome, isExtended);
+      var _ = channel.eventLoop().schedule(again, OrderlyClose.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private Optional<OrderlyClose.Outcome> outcomeOfClosing() {
     // Input that comes after the process has ended resets the connection, and replies go with it.
     boolean hasAllReplies = lingering && !Transport.hasUnacknowledgedOutput(channel);
     // redis-py reads only once it has written all, and no silence shows that it has.
     if (hasAllReplies
         && (tellsOfACut()
-            ? closing.isOverdue() && !wroteWhileLingering
+            ? closing.isOverdue() && !wroteAfterGoodbye
             : closing.isOverdue() || closing.isQuiet())) {
-      outcome.complete(OrderlyClose.Outcome.CLEAN);
-    } else if (closing.isOverdue()) {
-      outcome.complete(
-          !saidGoodbye && requestBacklog.isEmpty() && unsentBytes == 0 && closing.isQuiet()
-              ? OrderlyClose.Outcome.INSIDE_TRANSACTION
-              : OrderlyClose.Outcome.LACKS_REPLIES);
-    } else if (channel.isActive()) {
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> goOnClosing(outcome), OrderlyClose.TICK_MILLIS, TimeUnit.MILLISECONDS);
+      return Optional.of(OrderlyClose.Outcome.CLEAN);
+    } else if (!closing.isOverdue()) {
+      return Optional.empty();
+    } else if (saidGoodbye && timer.mayRepeatWrites() && closing.isWorthExtending()) {
+      return Optional.of(OrderlyClose.Outcome.SLOW);
     }
+    return Optional.of(
+        !saidGoodbye && requestBacklog.isEmpty() && unsentBytes == 0 && closing.isQuiet()
+            ? OrderlyClose.Outcome.INSIDE_TRANSACTION
+            : OrderlyClose.Outcome.LACKS_REPLIES);
   }
 
   private boolean tellsOfACut() {
-    return cutsAPipeline && timer.mustHearOfACut();
+    return cut != null && timer.mustHearOfACut();
   }
 
   private boolean endsInput() {
@@ -464,6 +533,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  private void noteProgress() {
+    if (closing != null) {
+      closing.noteProgress(loopMillis());
+    }
+  }
+
   private long loopMillis() {
     return TimeUnit.NANOSECONDS.toMillis(channel.eventLoop().ticker().nanoTime());
   }
@@ -476,12 +551,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (closing != null && !saidGoodbye && !requestBacklog.isInsideTransaction() && endsInput()) {
       saidGoodbye = true;
-      cutsAPipeline = !isAllParsed() || timer.mayBeAmidAPipeline(loopMillis());
+      cut = !isAllParsed() || timer.mayBeAmidAPipeline(loopMillis()) ? PipelineCut.STOP : null;
+    }
+    if (isEvicted) {
+      dropInput();
     }
     if (timer.exists() && !inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
       timer.noteBlocked(loopMillis());
       if (timer.takeNeedToRefuse(loopMillis())) {
-        connection.accept(new SocketProtocol.Paused(InputAge.ofLatestRead(channel) + 1));
+        unblock();
       }
     }
     if (!awaitsEndOfPipeline()) {
@@ -490,16 +568,26 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     giveRoom();
     channel.config().setAutoRead(wantsInput());
     reportMemory();
-    if (!answeringItself && channel.isWritable()) {
+    if (!answeringItself && (channel.isWritable() || isEvicted)) {
       takeOwnTurn();
     }
   }
 
-  /** A library that was closed for the memory of its replies would send its writes again. */
+  /** Refusals would not help a client whose calls wait until it reads. */
+  private void unblock() {
+    if (owesRoom && unsentBytes > 0 && timer.mustHearOfACut()) {
+      shared.clients().evict(channel);
+    } else {
+      connection.accept(new SocketProtocol.Paused(InputAge.ofLatestRead(channel) + 1));
+    }
+  }
+
+  /** On a crowded node a library takes its replies in steps, so that few have to be refused. */
   private void giveRoom() {
-    if (owesRoom
-        && channel.isWritable()
-        && !(unsentBytes > 0 && library.mayResendUnseen() && shared.clients().isCrowded())) {
+    boolean isBehind =
+        !channel.isWritable()
+            || (unsentBytes > 0 && library.mayResendUnseen() && shared.clients().isCrowded());
+    if (owesRoom && (isEvicted || !isBehind)) {
       owesRoom = false;
       connection.accept(new SocketProtocol.Room());
     }
@@ -574,7 +662,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       answeringItself = true;
       ByteBuf last =
           tellsOfACut()
-              ? Unpooled.copiedBuffer(OrderlyClose.PIPELINE_CUT, US_ASCII)
+              ? Unpooled.wrappedBuffer(cut.line())
               : Unpooled.EMPTY_BUFFER;
       channel.writeAndFlush(last).addListener(_ -> hangUp());
     }
@@ -596,6 +684,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
             });
     var _ = duplex.shutdownOutput();
     channel.config().setAutoRead(true);
+    if (tellsOfACut() || isEvicted) {
+      // It may write on for any time, and would take a reset for a reason to resend.
+      return;
+    }
     Runnable close =
         () -> {
           var _ = channel.close();
@@ -642,7 +734,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void answer(RespReply given, ByteBuf out) {
     RequestBacklog.Entry oldest = requestBacklog.oldest();
     RespReply respReply =
-        shared.mayServe().getAsBoolean() && shared.holdsLease().getAsBoolean()
+        shared.mayServe().getAsBoolean() && shared.holdsLease().getAsBoolean() && fits(given, out)
             ? given
             : UnconfirmedReplies.inPlaceOf(given, oldest.request);
     RespReply shown =
@@ -654,11 +746,23 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (requestBacklog.isEmpty() && !requestBacklog.isInsideMulti()) {
       clientSession.access().noteIdle();
     }
-    writer.write(shown, out);
+    if (timer.mustHearOfACut() && shown.equals(ClientAccess.NOT_LOGGED_IN)) {
+      out.writeBytes(PipelineCut.LOGIN.line());
+    } else {
+      writer.write(shown, out);
+    }
     if (!refusals.isEmpty()) {
       out.writeBytes(Refusal.linesOf(refusals));
       requestBacklog.noteRefusalsSent(InputAge.ofLatestRead(channel));
     }
+  }
+
+  private boolean fits(RespReply reply, ByteBuf out) {
+    if (!timer.mayRepeatWrites() || (shared.clients().mayOweLargeReplies() && !isEvicted)) {
+      return true;
+    }
+    long bytes = RespReply.weight(reply);
+    return bytes <= PROBLEM_BYTES || unsentBytes + out.readableBytes() + bytes < MEMORY_STEP_BYTES;
   }
 
   private void send(ByteBuf out) {
@@ -674,6 +778,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 unsentBytes -= bytes;
                 tookReplies = true;
                 stalledSeconds = 0;
+                noteProgress();
                 reportMemory();
                 giveRoom();
               })
@@ -683,16 +788,24 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void reportMemory() {
+    long owed = timer.mayRepeatWrites() ? unsentBytes : 0;
     long held =
         unparsedInput.heldBytes()
             + reader.heldBytes()
             + requestBacklog.heldBytes()
             + heldReplyBytes
-            + unsentBytes;
-    long rounded = held - held % MEMORY_STEP_BYTES;
-    if (rounded != reportedBytes) {
-      reportedBytes = rounded;
-      shared.clients().nowHolds(channel, rounded);
+            + (unsentBytes - owed);
+    if (rounded(owed) != reportedOwedBytes) {
+      reportedOwedBytes = rounded(owed);
+      shared.clients().nowOwes(channel, reportedOwedBytes);
     }
+    if (rounded(held) != reportedBytes) {
+      reportedBytes = rounded(held);
+      shared.clients().nowHolds(channel, reportedBytes);
+    }
+  }
+
+  private static long rounded(long bytes) {
+    return bytes - bytes % MEMORY_STEP_BYTES;
   }
 }

@@ -59,8 +59,13 @@ final class ClientTimer {
     hasCaughtUp = true;
   }
 
+  /** Whether a close that leaves it without some replies could make it run writes twice. */
+  boolean mayRepeatWrites() {
+    return library.mayResendUnseen() && hasWritten;
+  }
+
   /**
-   * Whether a close amid a pipeline would run writes twice, and {@link OrderlyClose#PIPELINE_CUT}
+   * Whether a close amid a pipeline would run writes twice, and a {@link PipelineCut}
    * prevents that. Redisson would wait for its timer all the same.
    */
   boolean mustHearOfACut() {

@@ -9,14 +9,11 @@ import java.time.Duration;
  */
 public final class OrderlyClose {
   public static final Duration LIMIT = Duration.ofSeconds(5);
-  static final long TICK_MILLIS = 25;
 
-  /**
-   * Follows the last reply to a part of a pipeline of redis-py. It is not RESP, so redis-py raises
-   * an error that quotes it. After a mere close it would send the whole pipeline again.
-   */
-  static final String PIPELINE_CUT =
-      "INDOUBT the node is stopping, and may have run the first part of this pipeline\r\n";
+  /** The limit for a client that is {@link Outcome#SLOW}. */
+  public static final Duration EXTENDED_LIMIT = Duration.ofSeconds(60);
+
+  static final long TICK_MILLIS = 25;
 
   private static final long QUIET_MILLIS = 100;
   private static final long AWAITS_QUIET_MILLIS = 500;
@@ -31,17 +28,21 @@ public final class OrderlyClose {
   public enum Outcome {
     CLEAN,
     INSIDE_TRANSACTION,
-    LACKS_REPLIES
+    LACKS_REPLIES,
+    /** It takes no more requests, but its client is still at a pipeline that it would resend. */
+    SLOW
   }
 
   private final long beganMillis;
   private long nowMillis;
   private long activeAtMillis;
+  private long progressAtMillis;
 
   OrderlyClose(long nowMillis) {
     this.nowMillis = nowMillis;
     beganMillis = nowMillis;
     activeAtMillis = nowMillis;
+    progressAtMillis = nowMillis;
   }
 
   void advanceTo(long millis) {
@@ -52,6 +53,15 @@ public final class OrderlyClose {
   void noteTraffic(long millis) {
     nowMillis = millis;
     activeAtMillis = millis;
+  }
+
+  /** The client has written, or has taken replies that were waiting for it. */
+  void noteProgress(long millis) {
+    progressAtMillis = millis;
+  }
+
+  boolean isWorthExtending() {
+    return nowMillis - progressAtMillis < LIMIT.toMillis() && !hasLasted(EXTENDED_LIMIT.toMillis());
   }
 
   boolean isQuiet() {

@@ -144,7 +144,8 @@ public final class RespServer implements AutoCloseable {
 
   /**
    * Takes no more clients, and completes once each of the others has had its {@link OrderlyClose}.
-   * After a clean one, a request without a reply has had no effect.
+   * After a clean one, a request without a reply has had no effect. A second call waits for those
+   * that were slow.
    */
   public CompletableFuture<List<OrderlyClose.Outcome>> drain() {
     clientRegistry.stopAdmitting();
@@ -202,26 +203,31 @@ public final class RespServer implements AutoCloseable {
     monitor.track(connection, clientSession.requests());
     Runnable announce =
         () -> node.send(coordinator.as(Store.DEPARTURES), new Store.Departure(asker));
-    client
-        .closeFuture()
-        .addListener(
-            _ -> {
-              clientRegistry.remove(client);
-              monitor.forget(connection);
-              node.stop(connection, announce);
-              node.stop(socket, () -> clientRegistry.release(client));
-            });
-
     Supplier<ClientShare> share =
         () ->
             node.inspectNow(coordinator, Coordinator.class)
                 .map(it -> it.shareOf(asker))
                 .orElse(ClientShare.UNLIMITED);
+    var handler =
+        new ClientSocket(
+            client, clientSession, shared, share, input -> node.send(connection, input));
+    var closed = new CompletableFuture<Void>();
     client
-        .pipeline()
-        .addLast(
-            new ClientSocket(
-                client, clientSession, shared, share, input -> node.send(connection, input)));
+        .closeFuture()
+        .addListener(
+            _ -> {
+              clientRegistry.remove(client);
+              closed.complete(null);
+            });
+    var _ =
+        closed.runAfterEither(
+            handler.evictionEnded(),
+            () -> {
+              monitor.forget(connection);
+              node.stop(connection, announce);
+              node.stop(socket, () -> clientRegistry.release(client));
+            });
+    client.pipeline().addLast(handler);
   }
 
   private void overflow(Channel client) {

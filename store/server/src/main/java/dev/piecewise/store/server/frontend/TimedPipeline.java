@@ -64,6 +64,11 @@ final class TimedPipeline {
     return state == State.ARRIVING;
   }
 
+  /** Whether a part may have run of one whose rest takes so long to refuse. */
+  static boolean mayHaveBegun(long refusalMillis) {
+    return refusalMillis <= RUNS_MILLIS;
+  }
+
   /** Its end cannot be read. */
   void refuse() {
     state = State.REFUSED;

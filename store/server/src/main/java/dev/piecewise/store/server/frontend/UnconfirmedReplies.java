@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * What a node that may not serve says in place of the store's answers. They may come from a history
- * that the cluster has given up while the request was under way.
+ * that the cluster has given up while the request was under way. The same is said in place of an
+ * answer that there is no memory to send.
  */
 final class UnconfirmedReplies {
   /** These say nothing of the data. */

@@ -59,6 +59,12 @@ final class UnparsedInput {
     return chunks.isEmpty();
   }
 
+  void clear() {
+    chunks.clear();
+    heldBytes = 0;
+    refusalNanos = 0;
+  }
+
   /** The oldest. */
   Chunk take() {
     Chunk chunk = chunks.removeFirst();

@@ -47,8 +47,13 @@ final class GracefulStop {
   /** The leads go last, or they could be handed back while clients are still being answered. */
   static void run(Node node, RespServer door) throws InterruptedException {
     log.info("Stopping: answering the requests that have begun, and handing the leads over.");
-    List<OrderlyClose.Outcome> outcomes =
-        within(CLIENTS_LIMIT, door.drain()).orElse(List.of(OrderlyClose.Outcome.LACKS_REPLIES));
+    List<OrderlyClose.Outcome> outcomes = drain(door, CLIENTS_LIMIT);
+    if (outcomes.contains(OrderlyClose.Outcome.SLOW)) {
+      log.warn(
+          "Waiting up to {} s for clients that are still at a pipeline, and would send it again.",
+          OrderlyClose.EXTENDED_LIMIT.toSeconds());
+      outcomes = drain(door, OrderlyClose.EXTENDED_LIMIT);
+    }
     if (outcomes.contains(OrderlyClose.Outcome.LACKS_REPLIES)) {
       log.warn("Some clients still lack replies after {} s.", OrderlyClose.LIMIT.toSeconds());
     }
@@ -60,6 +65,10 @@ final class GracefulStop {
     new GracefulStop(node).handLeadsOver();
     Thread.sleep(LINGER);
     log.info("Stopped. Leads handed over: {}.", node.marks().getOrDefault("lead transferred", 0L));
+  }
+
+  private static List<OrderlyClose.Outcome> drain(RespServer door, Duration limit) {
+    return within(limit, door.drain()).orElse(List.of(OrderlyClose.Outcome.LACKS_REPLIES));
   }
 
   private void handLeadsOver() throws InterruptedException {

@@ -157,6 +157,30 @@ class OrderlyCloseTest {
     }
   }
 
+  /** B372. */
+  @ParameterizedTest
+  @CsvSource({"20, 24000", "100, 60000"})
+  void aStopGoesOnWaitingWhileRedisPyWritesItsPipeline(int writesSeconds, long endMillis) {
+    client.send("CLIENT SETINFO LIB-NAME redis-py");
+    serveAPiece(1);
+    client.reads(false);
+    drain();
+    var second = new CompletableFuture<OrderlyClose.Outcome>();
+    var _ =
+        outcome.thenRunAsync(
+            () -> client.channel.pipeline().fireUserEventTriggered(new ClientSocket.Drain(second)),
+            client.channel.eventLoop());
+    for (int seconds = 0; !second.isDone(); seconds++) {
+      if (seconds < writesSeconds) {
+        serveAPiece(1);
+      }
+      client.pass(1_000);
+    }
+
+    assertThat(client.nowMillis).isBetween(endMillis, endMillis + 1_000);
+    assertThat(second).isCompletedWithValue(OrderlyClose.Outcome.LACKS_REPLIES);
+  }
+
   private void serveAPiece(int commands) {
     client.sendBytes(("MSETNX a " + "v".repeat(40) + "\r\n").repeat(commands));
     while (!client.open.isEmpty()) {

@@ -1,0 +1,106 @@
+package dev.piecewise.store.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.store.contracts.placement.UserList;
+import dev.piecewise.store.contracts.store.CommandResult;
+import dev.piecewise.store.server.acl.AccessControl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node that runs gives no library a reason to send a write again. */
+@Timeout(120)
+class NoResendTest {
+  private static final String PAGE = "x".repeat(50_000);
+
+  @TempDir Path folder;
+
+  /** B378. */
+  @ParameterizedTest
+  @CsvSource({"redis-py, true, INDOUBT", "redis-py, false, -NOAUTH", "jedis, true, -NOAUTH"})
+  void theEndOfALoginIsNoReason(String library, boolean writes, String reply) {
+    AccessControl users = AccessControl.withoutUsers(_ -> false);
+    var client = new VirtualClient(users);
+    client.send("CLIENT SETINFO LIB-NAME " + library);
+    if (writes) {
+      client.send("MSETNX a 1");
+      client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+    }
+    users.learn(UserList.NONE.with("default", List.of("off"), 9), true);
+    client.send("INCR a");
+
+    assertThat(client.replies.getLast()).startsWith(reply);
+    assertThat(client.open).isEmpty();
+  }
+
+  /** B380. */
+  @Test
+  void norAreLargeRepliesForACrowd() throws IOException {
+    try (var door = new Doorstep(folder, 100, 32 << 20)) {
+      Doorstep.Client other = door.connect();
+      other.send("SET page " + PAGE + "\r\n").lines(1);
+      var crowd = new ArrayList<Doorstep.Client>();
+      for (int reader = 0; reader < 60; reader++) {
+        crowd.add(writer(door, "redis-py").send("GET page\r\n".repeat(300) + "PING\r\n"));
+      }
+      while (other.info("evicted_clients") == 0 && other.info("mem_clients_normal") < 16 << 20) {
+        Thread.onSpinWait();
+      }
+
+      for (Doorstep.Client reader : crowd) {
+        assertThat(lastLineOf(reader)).isEqualTo("+PONG");
+      }
+    }
+  }
+
+  /** B380. The request that is not yet whole is dropped. */
+  @ParameterizedTest
+  @CsvSource({"redis-py, INDOUBT", "Lettuce, :2"})
+  void oneThatIsEvictedStillGetsItsReplies(String library, String last) throws IOException {
+    try (var door = new Doorstep(folder, 100, 4 << 20)) {
+      Doorstep.Client client = writer(door, library).send("INCR n\r\n*17\r\n$4\r\nMSET\r\n");
+      for (int pair = 0; pair < 8; pair++) {
+        client.send("$1\r\nn\r\n$1000000\r\n" + PAGE.repeat(20) + "\r\n");
+      }
+
+      assertThat(lastLineOf(client)).startsWith(last);
+      Doorstep.Client next = door.connect().send("SET page " + PAGE + "\r\nINCR n\r\n");
+      assertThat(next.lines(2)).as("its memory is free").containsExactly("+OK", ":3");
+      assertThat(next.info("evicted_clients")).isEqualTo(1);
+    }
+  }
+
+  /** B402. It reads nothing until it has written all, and gives each write 5 s. */
+  @Test
+  void redisPyIsNotLeftBlockedBehindItsOwnReplies() throws IOException {
+    try (var door = new Doorstep(folder, 100, 32 << 20)) {
+      Doorstep.Client client = writer(door, "redis-py");
+      for (int pair = 0; pair < 2_000; pair++) {
+        client.send("SET page " + PAGE + "\r\nGET page\r\n");
+      }
+
+      assertThat(lastLineOf(client)).startsWith("INDOUBT");
+    }
+  }
+
+  private static Doorstep.Client writer(Doorstep door, String library) throws IOException {
+    Doorstep.Client client = door.connect();
+    client.send("CLIENT SETINFO LIB-NAME " + library + "\r\nINCR n\r\n").lines(2);
+    return client;
+  }
+
+  private static String lastLineOf(Doorstep.Client client) throws IOException {
+    String last = "";
+    for (String line; !last.equals("+PONG") && (line = client.in().readLine()) != null; ) {
+      last = line;
+    }
+    return last.substring(0, Math.min(last.length(), 100));
+  }
+}
