@@ -63,7 +63,7 @@ final class ChangeValidator {
       return false;
     }
     long before = chart().epoch();
-    switch (rule(ask.change(), context)) {
+    switch (objectionById(ask).orElseGet(() -> rule(ask.change(), context))) {
       case Ended(ChangeOutcome changeOutcome) ->
           topologyStore.file(ask, Optional.empty(), Optional.of(changeOutcome));
       case Begun(Optional<Integer> group) -> topologyStore.file(ask, group, Optional.empty());
@@ -284,6 +284,18 @@ final class ChangeValidator {
     Role role = join.holdsShards() ? Role.HOLDER : Role.COORDINATOR_ONLY;
     topologyStore.putMember(id, join.addresses(), role);
     return new Ended(new ChangeOutcome.Joined(id));
+  }
+
+  /** See {@link FencedIds}. */
+  private Optional<Ruling> objectionById(Placement.Ask ask) {
+    if (!(ask.change() instanceof TopologyChange.OfUsers change && FencedIds.isOfChange(ask.id()))) {
+      return Optional.empty();
+    }
+    return topologyStore
+        .fenceAtFirst(id -> FencedIds.isFenceOf(ask.id(), id))
+        .map(fence -> objectionTo(new TopologyChange.Fenced(fence, change)))
+        .orElse(Optional.of(Reason.FENCE_TOO_OLD))
+        .map(objection -> new Ended(FencedIds.refusalFor(objection)));
   }
 
   /** A request that changed nothing counts too, such as the deletion of a user not yet made. */

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * The directory's table while one replica leads. A change of the topology is first in the
@@ -318,6 +319,14 @@ final class TopologyStore {
   /** The draft's place among the requests. A recovery may use serials again, so it counts too. */
   long fence() {
     return ((draft.epoch() / Topology.EPOCHS_SKIPPED) << SERIAL_BITS) + nextSerial();
+  }
+
+  /** The {@link #fence} at the oldest remembered request with such an id. */
+  Optional<Long> fenceAtFirst(LongPredicate ids) {
+    return receipts.values().stream()
+        .filter(it -> ids.test(it.id()))
+        .findFirst()
+        .map(it -> fence() - nextSerial() + it.serial());
   }
 
   /** Those from a {@link #fence} on. Empty unless they are all remembered. */

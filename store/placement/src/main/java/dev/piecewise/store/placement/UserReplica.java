@@ -132,28 +132,40 @@ public final class UserReplica implements Machine<Object> {
       context.send(peer, new UserProtocol.Logged(latest));
     }
     if (theirs.committed() > committed().epoch()) {
-      context.send(
-          DirectoryProtocol.HOST.at(theirs.node()),
-          new DirectoryProtocol.TopologyQuery(context.self().node(), topology.epoch()));
+      compareTopologies(theirs.node(), context);
     }
+  }
+
+  /** Whichever of the two nodes has the earlier one gets the other's. */
+  private void compareTopologies(int node, Context context) {
+    context.send(
+        DirectoryProtocol.HOST.at(node),
+        new DirectoryProtocol.TopologyQuery(context.self().node(), topology.epoch()));
   }
 
   /**
    * Goes on until every peer has shown these users. A peer that then loses its disk gets the
    * topology back as it starts, but no users that are ahead of that. So those are offered for ever.
+   * At version 1 no peer shows its users, so each is shown the topology's epoch until the upgrade.
    */
   private void spread(Context context) {
     int self = context.self().node();
     List<Integer> targets =
         topology.members().stream()
             .map(ClusterMember::id)
-            .filter(node -> withPeers && node != self && !topology.isRemoved(node))
+            .filter(node -> node != self && !topology.isRemoved(node))
             .filter(
                 node ->
-                    isAhead()
+                    (withPeers && isAhead())
                         || peers.getOrDefault(node, UserList.NONE.epoch()) < committed().epoch())
             .toList();
-    targets.forEach(node -> context.send(UserProtocol.replicaAt(node), digest(true, context)));
+    for (int node : targets) {
+      if (withPeers) {
+        context.send(UserProtocol.replicaAt(node), digest(true, context));
+      } else {
+        compareTopologies(node, context);
+      }
+    }
     if (isAhead() && directory().contains(self)) {
       offerToDirectory(context);
     }

@@ -53,11 +53,7 @@ class RecoveredUsersTest {
   @Test
   void theDeletionIsKeptAtVersionOneToo() throws Exception {
     try (var cluster = TestCluster.start(dir.resolve("c"), 3, 1, "--secure")) {
-      cluster.run("down").succeeds();
-      for (int node : NODES) {
-        Files.delete(cluster.data(node).resolve("cluster-version-2"));
-      }
-      cluster.run("up").succeeds();
+      RevocationTest.goBackToVersionOne(cluster);
       goBackToBeforeADeletion(cluster);
       cluster.run("recover", "--accept-data-loss").succeeds();
 

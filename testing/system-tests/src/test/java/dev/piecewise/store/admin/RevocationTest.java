@@ -127,8 +127,57 @@ class RevocationTest {
   /** Among so many members, a node that asks one at random hardly ever asks the right one. */
   @Test
   void aChangeReachesANodeThroughItsOnlyPeer() throws Exception {
+    changeUsersBehindACut(false);
+  }
+
+  /** B271. */
+  @Test
+  void soItDoesAtVersionOne() throws Exception {
+    changeUsersBehindACut(true);
+  }
+
+  /** B263. */
+  @Test
+  void atVersionOneALateGrantDoesNotUndoADeletion() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--secure")) {
+      goBackToVersionOne(cluster);
+      var logins = new Logins(cluster);
+      logins.acl("SETUSER cards on >pw").succeeds();
+      String fence = "";
+      while (fence.isEmpty()) {
+        fence = logins.asOperator(2, "PIECEWISE ACL CHECK " + GRANT).replaceAll("[^-\\d]", "");
+      }
+      logins.acl("DELUSER loans").succeeds();
+
+      assertThat(apply(logins, "1 " + fence + " " + GRANT)).containsIgnoringCase("overtaken");
+      assertThat(apply(logins, "2 " + fence + " SETUSER fx")).containsIgnoringCase("done");
+      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default", "fx");
+    }
+  }
+
+  private static String apply(Logins logins, String words) throws Exception {
+    String report;
+    do {
+      report = logins.asOperator(2, "PIECEWISE ACL APPLY " + words);
+    } while (report.matches("(?is).*pending.*"));
+    return report;
+  }
+
+  /** For a new cluster of three nodes, which has yet to store anything of a later version. */
+  static void goBackToVersionOne(TestCluster cluster) throws Exception {
+    cluster.run("down").succeeds();
+    for (int node = 0; node < 3; node++) {
+      Files.delete(cluster.data(node).resolve("cluster-version-2"));
+    }
+    cluster.run("up").succeeds();
+  }
+
+  private void changeUsersBehindACut(boolean atVersionOne) throws Exception {
     assumeTrue(Firewall.isAvailable());
     try (var cluster = TestCluster.start(dir, 1, 1, "--secure", "--coordinators=2")) {
+      if (atVersionOne) {
+        goBackToVersionOne(cluster);
+      }
       var logins = new Logins(cluster);
       for (int absent = 1; absent <= 200; absent++) {
         String host = "127.0.9." + absent;

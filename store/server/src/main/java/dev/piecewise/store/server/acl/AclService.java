@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,7 +36,9 @@ public final class AclService {
   private static final Duration PATIENCE = Duration.ofMillis(900);
 
   private final UserAdmin admin;
-  private final SecureRandom ids = new SecureRandom();
+
+  /** They are counted, since version 1 tells the changes behind one fence apart by a few bits. */
+  private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
 
   public AclService(UserAdmin admin) {
     this.admin = admin;
@@ -77,7 +80,7 @@ public final class AclService {
           return ErrorReplies.REFUSED;
         }
         isFenceLatest = fence.get() == latest;
-        long id = ids.nextLong();
+        long id = ids.incrementAndGet();
         var fenced = new TopologyChange.Fenced(fence.get(), change);
         report = insist(() -> admin.apply(id, fenced), endNanos);
       }

@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
 import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.FencedIds;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.UserProtocol;
 import dev.piecewise.store.placement.UserProtocol.ReadReply;
@@ -42,9 +43,6 @@ import java.util.function.LongPredicate;
 final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient> {
   /** The first that has the {@link UserProtocol} between nodes. */
   private static final int VERSION = 2;
-
-  /** What a read gives before that version. */
-  private static final long NO_FENCE = -1;
 
   private static final Duration TOPOLOGY_POLL = Duration.ofMillis(10);
   private static final Duration VERSION_POLL = Duration.ofMillis(200);
@@ -94,7 +92,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
     submitter = new ChangeSubmitter(node);
     graceEndNanos = System.nanoTime() + GRACE.toNanos();
     Ref<UserProtocol.ToClient> self = node.attach(replica, _ -> this, UserProtocol.CLIENT);
-    node.send(replica, new UserProtocol.Enable(self, false));
+    node.send(replica, new UserProtocol.Enable(self, version.active() >= VERSION));
     enableWhenAllowed(self);
     hasStoredUsers =
         node.inspect(replica, UserReplica.class, UserReplica::latest)
@@ -179,7 +177,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
   public Optional<ReadReply> read(Optional<Long> change) {
     long number = ids.nextLong();
     if (!isEnabled) {
-      return readByAnEmptyChange(number);
+      return readByAnEmptyChange(FencedIds.ofRead(number));
     }
     var reply = new CompletableFuture<Optional<ReadReply>>();
     reads.put(number, reply);
@@ -204,13 +202,18 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
         .map(
             it ->
                 new ReadReply(
-                    id, it.chart().users().orElse(UserList.NONE), NO_FENCE, Optional.empty()));
+                    id, it.chart().users().orElse(UserList.NONE), id, Optional.empty()));
   }
 
   @Override
   public Optional<ChangeOutcome> submit(long id, TopologyChange.Fenced change) {
-    boolean isFenced = version.active() >= VERSION && change.fence() != NO_FENCE;
-    return submitter.submit(id, isFenced ? change : change.change()).join();
+    if (FencedIds.isOfRead(change.fence())) {
+      return submitter
+          .submit(FencedIds.ofChange(change.fence(), id), change.change())
+          .join()
+          .map(FencedIds::meaningOf);
+    }
+    return version.active() >= VERSION ? submitter.submit(id, change).join() : Optional.empty();
   }
 
   private void enableWhenAllowed(Ref<UserProtocol.ToClient> self) {
