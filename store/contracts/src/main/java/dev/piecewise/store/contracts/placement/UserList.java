@@ -21,6 +21,9 @@ public record UserList(long epoch, List<User> users) {
    */
   public static final int MOST_BYTES = 256 << 10;
 
+  /** No client can set or see the entry of this name, so nodes keep a key in it. */
+  public static final String RESERVED = "operator";
+
   public UserList {
     users = List.copyOf(users);
   }
@@ -50,6 +53,7 @@ public record UserList(long epoch, List<User> users) {
   /** Turning a user off takes no room, nor does setting the default user as it was listed. */
   public boolean isTooLarge() {
     return users.stream()
+            .filter(user -> !user.name().equals(RESERVED))
             .map(user -> user.with(List.of("on")).describe())
             .filter(line -> !line.equals(User.DEFAULT.describe()))
             .mapToLong(String::length)

@@ -8,7 +8,6 @@ import dev.piecewise.store.server.command.ErrorReplies;
 import dev.piecewise.store.server.resp.RespReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -18,26 +17,24 @@ public final class AccessControl {
   public record OperatorCall(AclRequest request, ConnectionFences.Choice fence) {}
 
   private final Predicate<Bytes> isOperatorToken;
-  private final CursorCipher cursors;
   private final boolean secure;
   private final Function<OperatorCall, CompletableFuture<RespReply>> service;
   private volatile UserTable table = UserTable.UNKNOWN;
+  private volatile CursorCipher cursors;
   private UserList listed = UserList.NONE;
   private boolean current;
 
   /**
-   * @param isUpgraded whether nodes of 0.1.0 can no longer serve
    * @param secure whether a client must log in, whatever the default user is
    * @param service see {@link AclService#answer}
    */
   public AccessControl(
       Predicate<Bytes> isOperatorToken,
       ClusterSecret secret,
-      BooleanSupplier isUpgraded,
       boolean secure,
       Function<OperatorCall, CompletableFuture<RespReply>> service) {
     this.isOperatorToken = isOperatorToken;
-    this.cursors = new CursorCipher(secret, isUpgraded);
+    this.cursors = new CursorCipher(secret, false);
     this.secure = secure;
     this.service = service;
   }
@@ -48,7 +45,6 @@ public final class AccessControl {
         new AccessControl(
             isOperatorToken,
             ClusterSecret.draw(),
-            () -> true,
             false,
             _ -> CompletableFuture.completedFuture(ErrorReplies.REFUSED));
     control.learn(UserList.NONE, true);
@@ -64,8 +60,17 @@ public final class AccessControl {
     current |= isCurrent;
     if (users.epoch() > listed.epoch() || !knowsUsers()) {
       listed = users.epoch() > listed.epoch() ? users : listed;
+      CursorKey.in(listed).ifPresent(key -> cursors = new CursorCipher(key, true));
       table = current ? UserTable.of(listed, secure) : UserTable.UNKNOWN;
     }
+  }
+
+  public synchronized boolean hasCursorKey() {
+    return listed.find(UserList.RESERVED).isPresent();
+  }
+
+  public synchronized boolean hasUsers() {
+    return !listed.users().isEmpty();
   }
 
   public boolean knowsUsers() {

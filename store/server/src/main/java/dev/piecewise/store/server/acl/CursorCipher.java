@@ -9,7 +9,6 @@ import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.resp.RespReply;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * A SCAN's cursor is the hash of the next key, from which a short key could be guessed. So a user
@@ -24,27 +23,34 @@ final class CursorCipher {
 
   private static final long ALIGNMENT = 1 << 12;
 
-  /** Marks the end of a page that has passed no aligned place. A double holds even numbers here. */
-  private static final long EXACT = 1L << 53;
+  /**
+   * Under a {@link CursorKey}, a place is the mantissa of a double. The exponent tells an aligned
+   * place from an exact one, and both from every cursor of version 1.
+   */
+  private static final long LEADING_BIT = 1L << (2 * HALF_BITS);
+
+  private static final int ALIGNED_SHIFT = 1;
+  private static final int EXACT_SHIFT = 2;
 
   private static final RespReply PAGE_TOO_SHORT =
       RespReply.error("until the cluster's upgrade is finished, this page needs a larger COUNT");
 
   private final ClusterSecret secret;
-  private final BooleanSupplier allNodesReadExact;
+  private final boolean isCursorKey;
 
   /** Makes 0, which begins and ends a scan, stand for itself. */
   private final long imageOfZero;
 
-  CursorCipher(ClusterSecret secret, BooleanSupplier allNodesReadExact) {
+  /** Takes the {@link CursorKey}, or else the cluster's secret, which nodes of 0.1.0 use. */
+  CursorCipher(ClusterSecret secret, boolean isCursorKey) {
     this.secret = secret;
-    this.allNodesReadExact = allNodesReadExact;
+    this.isCursorKey = isCursorKey;
     imageOfZero = permute(0, false);
   }
 
   /**
    * Stands for a place after {@code from}, and up to {@code next}. Nearly always that is an aligned
-   * one, by which {@link #reveal} knows that the secret is still the same. It never looks like a
+   * one, by which {@link #reveal} tells it from most of another key. It never looks like a
    * plain cursor, since the user's rights may change too.
    */
   long hide(long from, long next) {
@@ -53,22 +59,32 @@ final class CursorCipher {
     }
     for (long place = next - next % ALIGNMENT; place > from; place -= ALIGNMENT) {
       long hidden = encipher(place);
-      if (!looksPlain(hidden)) {
+      if (isCursorKey) {
+        return (LEADING_BIT | hidden) << ALIGNED_SHIFT;
+      } else if (!looksPlain(hidden)) {
         return hidden;
       }
     }
-    return EXACT + 2 * encipher(next);
+    return (LEADING_BIT | encipher(next)) << EXACT_SHIFT;
   }
 
   long reveal(long hidden) {
-    if (Long.compareUnsigned(hidden, EXACT) >= 0) {
-      long place = decipher((hidden - EXACT) / 2);
-      return looksPlain(place) ? place : KeyRanges.LOST;
+    int shift = shiftOf(hidden);
+    if (shift == 0 || hidden == 0) {
+      // That of a range, which its shard checks.
+      return decipher(hidden);
+    } else if (isCursorKey != (shift > 0) || shift > EXACT_SHIFT || looksPlain(hidden)) {
+      return KeyRanges.LOST;
     }
-    long place = decipher(hidden);
-    return looksPlain(hidden) || (looksPlain(place) && place % ALIGNMENT != 0)
-        ? KeyRanges.LOST
-        : place;
+    // JavaScript prints the fewest digits that give the same double.
+    long place = decipher(isCursorKey ? ((long) (double) hidden >> shift) ^ LEADING_BIT : hidden);
+    return looksPlain(place) && (shift == EXACT_SHIFT || place % ALIGNMENT == 0)
+        ? place
+        : KeyRanges.LOST;
+  }
+
+  private static int shiftOf(long cursor) {
+    return Long.numberOfLeadingZeros(LEADING_BIT) - Long.numberOfLeadingZeros(cursor);
   }
 
   /** Hides the cursor of a SCAN's reply, and leaves out the keys that will come again after it. */
@@ -79,7 +95,7 @@ final class CursorCipher {
       return reply;
     }
     long hidden = hide(from, Long.parseUnsignedLong(cursor.utf8()));
-    if (hidden >= EXACT && !allNodesReadExact.getAsBoolean()) {
+    if (shiftOf(hidden) == EXACT_SHIFT && !isCursorKey) {
       // A node of 0.1.0 would take this cursor for the scan's end.
       return PAGE_TOO_SHORT;
     }

@@ -31,6 +31,7 @@ final class UserTable {
   static UserTable of(UserList listed, boolean secure) {
     User fallback = listed.find(User.DEFAULT.name()).orElseThrow();
     var users = new ArrayList<>(listed.users());
+    users.removeIf(user -> user.name().equals(UserList.RESERVED));
     users.add(secure && fallback.anyPassword() ? fallback.with(List.of("off")) : fallback);
     return new UserTable(users);
   }

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.User;
 import dev.piecewise.store.contracts.placement.UserList;
+import dev.piecewise.store.contracts.placement.UserList;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.regex.Pattern;
 /** Parses ACL. Passwords are hashed here, and no error quotes one. */
 public final class AclCommands {
   /** Whoever has the cluster's secret. No rule applies to it. */
-  public static final String OPERATOR = "operator";
+  public static final String OPERATOR = UserList.RESERVED;
 
   public static final String TOO_MANY_RULES =
       "all users together may have " + (UserList.MOST_BYTES >> 10) + " KiB of rules";

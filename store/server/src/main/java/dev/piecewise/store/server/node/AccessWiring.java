@@ -19,6 +19,7 @@ import dev.piecewise.store.placement.UserProtocol.ReadReply;
 import dev.piecewise.store.placement.UserReplica;
 import dev.piecewise.store.server.acl.AccessControl;
 import dev.piecewise.store.server.acl.AclService;
+import dev.piecewise.store.server.acl.CursorKey;
 import dev.piecewise.store.server.acl.UserAdmin;
 import dev.piecewise.store.server.acl.UserDirectory;
 import dev.piecewise.store.server.version.NodeVersion;
@@ -46,6 +47,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
 
   private static final Duration TOPOLOGY_POLL = Duration.ofMillis(10);
   private static final Duration VERSION_POLL = Duration.ofMillis(200);
+  private static final Duration KEY_POLL = Duration.ofSeconds(1);
   private static final Duration WITNESS_WAIT = Duration.ofSeconds(4);
   private static final Duration READ_WAIT = Duration.ofMillis(500);
 
@@ -74,7 +76,6 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
         new AccessControl(
             new OperatorToken(secret)::matches,
             secret,
-            () -> version.active() >= VERSION,
             secure,
             service::answer);
   }
@@ -213,15 +214,35 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
           .join()
           .map(FencedIds::meaningOf);
     }
-    return version.active() >= VERSION ? submitter.submit(id, change).join() : Optional.empty();
+    if (version.active() < VERSION) {
+      return Optional.empty();
+    }
+    if (!control.hasCursorKey()
+        && change.change() instanceof TopologyChange.SetUser(String name, _)
+        && !name.equals(UserList.RESERVED)) {
+      CursorKey.draw(this, change.fence());
+    }
+    return submitter.submit(id, change).join();
   }
 
   private void enableWhenAllowed(Ref<UserProtocol.ToClient> self) {
     if (version.active() >= VERSION) {
       node.send(replica, new UserProtocol.Enable(self, true));
       isEnabled = true;
+      awaitCursorKey();
     } else {
       after(VERSION_POLL, () -> enableWhenAllowed(self));
+    }
+  }
+
+  /** The key comes before the first user, unless that is from version 1. */
+  private void awaitCursorKey() {
+    if (control.hasUsers() && !control.hasCursorKey()) {
+      Runnable draw = () -> read(Optional.empty()).ifPresent(it -> CursorKey.draw(this, it.fence()));
+      var _ = CompletableFuture.runAsync(draw, Thread.ofVirtual()::start);
+    }
+    if (!control.hasCursorKey()) {
+      after(KEY_POLL, this::awaitCursorKey);
     }
   }
 

@@ -280,15 +280,15 @@ class ClientAccessTest {
   @Test
   void aCursorIsHiddenAlikeOnEveryNode() {
     var secret = ClusterSecret.draw();
-    var here = new CursorCipher(secret, () -> true);
+    var here = new CursorCipher(secret, true);
     assertThat(here.hide(27, 0)).isZero();
     for (long cursor = 27; cursor < 1L << 46; cursor *= 3) {
       long hidden = here.hide(cursor - 17, cursor);
       assertThat(hidden).isGreaterThanOrEqualTo(1L << 46).isEqualTo((long) (double) hidden);
-      long revealed = new CursorCipher(secret, () -> true).reveal(hidden);
+      long revealed = new CursorCipher(secret, true).reveal(hidden);
       assertThat(revealed).isBetween(cursor - 16, cursor).isEqualTo(here.reveal(hidden));
       long ofRange = (cursor << 6) | (1L << 52);
-      assertThat(new CursorCipher(secret, () -> true).reveal(here.hide(0, ofRange)))
+      assertThat(new CursorCipher(secret, true).reveal(here.hide(0, ofRange)))
           .isEqualTo(ofRange);
     }
   }
@@ -313,7 +313,7 @@ class ClientAccessTest {
 
   private static AccessControl control(boolean secure) {
     return new AccessControl(
-        _ -> false, ClusterSecret.draw(), () -> true, secure, _ -> new CompletableFuture<>());
+        _ -> false, ClusterSecret.draw(), secure, _ -> new CompletableFuture<>());
   }
 
   private void setUser(String rules) {

@@ -7,6 +7,7 @@ import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.resp.RespReply;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,7 +18,7 @@ class CursorCipherTest {
   /** B255. */
   @Test
   void aHiddenCursorAndAPlainOneAreNeverTakenForEachOther() {
-    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
+    var cipher = new CursorCipher(ClusterSecret.draw(), true);
     for (long plain : new SplittableRandom(0).longs(2_000, 100, ScanCursors.END).toArray()) {
       assertThat(cipher.hide(0, plain)).isGreaterThanOrEqualTo(ScanCursors.END);
       assertThat(cipher.reveal(plain)).isEqualTo(KeyRanges.LOST);
@@ -28,8 +29,8 @@ class CursorCipherTest {
   /** B255. One in 262,144 passes, so ten of these do once in 10^24 runs. */
   @Test
   void aCursorOfAnotherSecretNamesNoPlace() {
-    var former = new CursorCipher(ClusterSecret.draw(), () -> true);
-    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
+    var former = new CursorCipher(ClusterSecret.draw(), true);
+    var cipher = new CursorCipher(ClusterSecret.draw(), true);
     long accepted =
         new SplittableRandom(0)
             .longs(5_000, 1 << 30, ScanCursors.END)
@@ -39,10 +40,23 @@ class CursorCipherTest {
     assertThat(accepted).isLessThan(10);
   }
 
+  /** B255. */
+  @Test
+  void noCursorOfTheSecretPassesUnderTheCursorKeyOrTheOtherWayRound() {
+    var before = new CursorCipher(ClusterSecret.draw(), false);
+    var after = new CursorCipher(ClusterSecret.draw(), true);
+    for (long plain : new SplittableRandom(0).longs(2_000, 1 << 30, ScanCursors.END).toArray()) {
+      assertThat(after.reveal(before.hide(0, plain))).isEqualTo(KeyRanges.LOST);
+      assertThat(before.reveal(after.hide(0, plain))).isEqualTo(KeyRanges.LOST);
+      long asJavaScriptPrints = BigDecimal.valueOf((double) after.hide(plain - 1, plain)).longValue();
+      assertThat(after.reveal(asJavaScriptPrints)).isEqualTo(plain);
+    }
+  }
+
   /** B255. A node of 0.1.0 takes any cursor from 2^52 on for the end of an ordinary scan. */
   @Test
   void duringAnUpgradeAPageGetsAnErrorOrACursorThatAnOldNodeReads() {
-    var cipher = new CursorCipher(ClusterSecret.draw(), () -> false);
+    var cipher = new CursorCipher(ClusterSecret.draw(), false);
     RespReply narrow = RespReply.array(RespReply.bulk("5000"), RespReply.array());
     RespReply wide = RespReply.array(RespReply.bulk("5000000"), RespReply.array());
 
@@ -58,7 +72,7 @@ class CursorCipherTest {
     for (int key = 0; key < 20_000; key++) {
       byPlace.put(ScanCursors.of(Bytes.of("{a}" + key)), RespReply.bulk("{a}" + key));
     }
-    var cipher = new CursorCipher(ClusterSecret.draw(), () -> true);
+    var cipher = new CursorCipher(ClusterSecret.draw(), true);
     var found = new ArrayList<RespReply>();
     long hidden = 0;
     do {

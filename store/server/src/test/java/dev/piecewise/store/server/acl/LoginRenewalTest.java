@@ -20,7 +20,7 @@ class LoginRenewalTest {
   private final CommandTable table = new CommandTable(true);
   private final AccessControl control =
       new AccessControl(
-          _ -> false, ClusterSecret.draw(), () -> true, true, _ -> new CompletableFuture<>());
+          _ -> false, ClusterSecret.draw(), true, _ -> new CompletableFuture<>());
   private final ClientAccess client = new ClientAccess(control);
   private UserList users = UserList.NONE;
 

@@ -53,7 +53,7 @@ class RespServerTest {
       throws IOException {
     var access =
         new AccessControl(
-            _ -> false, ClusterSecret.draw(), () -> true, false, _ -> new CompletableFuture<>());
+            _ -> false, ClusterSecret.draw(), false, _ -> new CompletableFuture<>());
     try (var starting = new Doorstep(folder, MAX_CLIENTS, CLIENT_MEMORY, 1, access)) {
       Client early = starting.connect();
       assertThat(early.send("MULTI\r\nINCR a\r\n").lines(2)).containsExactly("+OK", "+QUEUED");
