@@ -288,7 +288,8 @@ final class ChangeValidator {
 
   /** See {@link FencedIds}. */
   private Optional<Ruling> objectionById(Placement.Ask ask) {
-    if (!(ask.change() instanceof TopologyChange.OfUsers change && FencedIds.isOfChange(ask.id()))) {
+    if (!(ask.change() instanceof TopologyChange.OfUsers change
+        && FencedIds.isOfChange(ask.id()))) {
       return Optional.empty();
     }
     return topologyStore

@@ -16,7 +16,8 @@ public final class FencedIds {
   private static final long IS_CHANGE = 1L << 15;
   private static final long SERIAL = IS_CHANGE - 1;
 
-  private static final ChangeOutcome OVERTAKEN = new ChangeOutcome.Refused(Reason.TOO_MANY_USERS, -1);
+  private static final ChangeOutcome OVERTAKEN =
+      new ChangeOutcome.Refused(Reason.TOO_MANY_USERS, -1);
   private static final ChangeOutcome TOO_OLD = new ChangeOutcome.Refused(Reason.TOO_MANY_USERS, -2);
 
   private FencedIds() {}

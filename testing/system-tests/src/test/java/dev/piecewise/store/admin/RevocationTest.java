@@ -151,7 +151,8 @@ class RevocationTest {
 
       assertThat(apply(logins, "1 " + fence + " " + GRANT)).containsIgnoringCase("overtaken");
       assertThat(apply(logins, "2 " + fence + " SETUSER fx")).containsIgnoringCase("done");
-      assertThat(cluster.run("acl", "users").out().lines()).containsExactly("cards", "default", "fx");
+      assertThat(cluster.run("acl", "users").out().lines())
+          .containsExactly("cards", "default", "fx");
     }
   }
 

@@ -2,7 +2,6 @@ package dev.piecewise.store.contracts.ops;
 
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Require;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -188,12 +187,12 @@ public final class OpEvaluator {
   }
 
   private static Step addFloat(VersionedValue versionedValue, Bytes delta) {
-    Optional<BigDecimal> sum =
+    Optional<DecimalDigits> sum =
         versionedValue
             .value()
             .map(Floats::parse)
-            .orElse(Optional.of(BigDecimal.ZERO))
-            .flatMap(before -> Floats.parse(delta).map(before::add));
+            .orElse(Optional.of(DecimalDigits.ZERO))
+            .flatMap(before -> Floats.parse(delta).map(before::plus));
     if (sum.isEmpty() || !Floats.isInRange(sum.get())) {
       return new Failed(sum.isEmpty() ? OpFailure.NOT_A_FLOAT : OpFailure.FLOAT_OVERFLOW);
     }

@@ -50,8 +50,8 @@ final class CursorCipher {
 
   /**
    * Stands for a place after {@code from}, and up to {@code next}. Nearly always that is an aligned
-   * one, by which {@link #reveal} tells it from most of another key. It never looks like a
-   * plain cursor, since the user's rights may change too.
+   * one, by which {@link #reveal} tells it from most of another key. It never looks like a plain
+   * cursor, since the user's rights may change too.
    */
   long hide(long from, long next) {
     if (!looksPlain(next)) {

@@ -6,7 +6,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.placement.TopologyChange;
 import dev.piecewise.store.contracts.placement.User;
 import dev.piecewise.store.contracts.placement.UserList;
-import dev.piecewise.store.contracts.placement.UserList;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;

@@ -86,7 +86,7 @@ final class DataCommands {
 
   static Call incrementFloat(Arguments in) {
     var increment = new Op.IncrementFloat(in.key(), in.word());
-    if (Floats.parse(increment.delta()).isEmpty()) {
+    if (!Floats.isNumber(increment.delta())) {
       boolean infinite = in.latest().matches("(?i)[+-]?inf(inity)?");
       throw InvalidCommand.failing(
           ErrorReplies.of(infinite ? OpFailure.FLOAT_OVERFLOW : OpFailure.NOT_A_FLOAT));

@@ -217,6 +217,7 @@ final class ClientRegistry {
   }
 
   synchronized Census census() {
-    return new Census(sessions.size(), maxClients, admitted, rejected, evicted, heldBytes + owedBytes);
+    return new Census(
+        sessions.size(), maxClients, admitted, rejected, evicted, heldBytes + owedBytes);
   }
 }

@@ -208,7 +208,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean lacksMemoryFor(long inputBytes) {
-    return !isEvicted && shared.clients().isOverdrawn() && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
+    return !isEvicted
+        && shared.clients().isOverdrawn()
+        && (reportedBytes > 0 || inputBytes > SMALL_INPUT_BYTES);
   }
 
   private boolean wantsInput() {
@@ -660,10 +662,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     } else if ((saidGoodbye || (inputEnded && unparsedInput.isEmpty()))
         && requestBacklog.isEmpty()) {
       answeringItself = true;
-      ByteBuf last =
-          tellsOfACut()
-              ? Unpooled.wrappedBuffer(cut.line())
-              : Unpooled.EMPTY_BUFFER;
+      ByteBuf last = tellsOfACut() ? Unpooled.wrappedBuffer(cut.line()) : Unpooled.EMPTY_BUFFER;
       channel.writeAndFlush(last).addListener(_ -> hangUp());
     }
   }

@@ -65,8 +65,8 @@ final class ClientTimer {
   }
 
   /**
-   * Whether a close amid a pipeline would run writes twice, and a {@link PipelineCut}
-   * prevents that. Redisson would wait for its timer all the same.
+   * Whether a close amid a pipeline would run writes twice, and a {@link PipelineCut} prevents
+   * that. Redisson would wait for its timer all the same.
    */
   boolean mustHearOfACut() {
     return library.timeout() == ClientLibrary.Timeout.EACH_WRITE && hasWritten;

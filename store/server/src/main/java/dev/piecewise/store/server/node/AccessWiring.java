@@ -73,11 +73,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
     replica = UserProtocol.replicaAt(node.id());
     service = new AclService(new UserAdmin(this, secure));
     control =
-        new AccessControl(
-            new OperatorToken(secret)::matches,
-            secret,
-            secure,
-            service::answer);
+        new AccessControl(new OperatorToken(secret)::matches, secret, secure, service::answer);
   }
 
   AccessControl control() {
@@ -202,8 +198,7 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
         .filter(NodeAgent.Status::informed)
         .map(
             it ->
-                new ReadReply(
-                    id, it.chart().users().orElse(UserList.NONE), id, Optional.empty()));
+                new ReadReply(id, it.chart().users().orElse(UserList.NONE), id, Optional.empty()));
   }
 
   @Override
@@ -238,7 +233,8 @@ final class AccessWiring implements UserDirectory, Machine<UserProtocol.ToClient
   /** The key comes before the first user, unless that is from version 1. */
   private void awaitCursorKey() {
     if (control.hasUsers() && !control.hasCursorKey()) {
-      Runnable draw = () -> read(Optional.empty()).ifPresent(it -> CursorKey.draw(this, it.fence()));
+      Runnable draw =
+          () -> read(Optional.empty()).ifPresent(it -> CursorKey.draw(this, it.fence()));
       var _ = CompletableFuture.runAsync(draw, Thread.ofVirtual()::start);
     }
     if (!control.hasCursorKey()) {

@@ -288,8 +288,7 @@ class ClientAccessTest {
       long revealed = new CursorCipher(secret, true).reveal(hidden);
       assertThat(revealed).isBetween(cursor - 16, cursor).isEqualTo(here.reveal(hidden));
       long ofRange = (cursor << 6) | (1L << 52);
-      assertThat(new CursorCipher(secret, true).reveal(here.hide(0, ofRange)))
-          .isEqualTo(ofRange);
+      assertThat(new CursorCipher(secret, true).reveal(here.hide(0, ofRange))).isEqualTo(ofRange);
     }
   }
 

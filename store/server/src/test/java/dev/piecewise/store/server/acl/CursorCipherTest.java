@@ -48,7 +48,8 @@ class CursorCipherTest {
     for (long plain : new SplittableRandom(0).longs(2_000, 1 << 30, ScanCursors.END).toArray()) {
       assertThat(after.reveal(before.hide(0, plain))).isEqualTo(KeyRanges.LOST);
       assertThat(before.reveal(after.hide(0, plain))).isEqualTo(KeyRanges.LOST);
-      long asJavaScriptPrints = BigDecimal.valueOf((double) after.hide(plain - 1, plain)).longValue();
+      long asJavaScriptPrints =
+          BigDecimal.valueOf((double) after.hide(plain - 1, plain)).longValue();
       assertThat(after.reveal(asJavaScriptPrints)).isEqualTo(plain);
     }
   }

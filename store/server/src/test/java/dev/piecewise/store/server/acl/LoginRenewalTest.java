@@ -19,8 +19,7 @@ import org.junit.jupiter.api.Test;
 class LoginRenewalTest {
   private final CommandTable table = new CommandTable(true);
   private final AccessControl control =
-      new AccessControl(
-          _ -> false, ClusterSecret.draw(), true, _ -> new CompletableFuture<>());
+      new AccessControl(_ -> false, ClusterSecret.draw(), true, _ -> new CompletableFuture<>());
   private final ClientAccess client = new ClientAccess(control);
   private UserList users = UserList.NONE;
 

@@ -73,8 +73,7 @@ class RandomPipelinesTest {
     private final int seed;
     private final SplittableRandom random;
     private final AccessControl control =
-        new AccessControl(
-            Bytes.of("token")::equals, ClusterSecret.draw(), true, this::change);
+        new AccessControl(Bytes.of("token")::equals, ClusterSecret.draw(), true, this::change);
     private final VirtualClient client = new VirtualClient(control);
     private final List<String> requests = new ArrayList<>(List.of("AUTH a pw"));
     private final Set<String> written = new TreeSet<>();

@@ -52,8 +52,7 @@ class RespServerTest {
   void aTransactionBegunBeforeTheUsersAreKnownIsRefusedWholeAndCanBeSentAgain(@TempDir Path folder)
       throws IOException {
     var access =
-        new AccessControl(
-            _ -> false, ClusterSecret.draw(), false, _ -> new CompletableFuture<>());
+        new AccessControl(_ -> false, ClusterSecret.draw(), false, _ -> new CompletableFuture<>());
     try (var starting = new Doorstep(folder, MAX_CLIENTS, CLIENT_MEMORY, 1, access)) {
       Client early = starting.connect();
       assertThat(early.send("MULTI\r\nINCR a\r\n").lines(2)).containsExactly("+OK", "+QUEUED");
