@@ -8,6 +8,8 @@
 
 **Not taken.** Testing only the age leaves the way from the node to the directory open. A fence on the epoch of the whole list is simpler, but changes of different users would refuse each other.
 
-**Cost.** Two reads of the directory for each change, and new messages. The fence waits for version 2; before that, only the age is tested.
+**Cost.** Two reads of the directory for each change, and new messages.
 
-**Test.** `RevocationTest.aGrantThatWaitedAtAPausedNodeDoesNotUndoALaterDeletion`, and the check `placement.users`.
+**At version 1** no message or row has a place for a fence, so `FencedIds` puts it in the request's id. A read is an empty change there, which leaves a receipt. The change's id names that receipt, and the directory applies the same test from there on. The refusal is stored under a reason that 305d4910 can read. A node or a directory's leader of that release still has the bug, which no later code can change.
+
+**Test.** `RevocationTest.aGrantThatWaitedAtAPausedNodeDoesNotUndoALaterDeletion` and `atVersionOneALateGrantDoesNotUndoADeletion`, and the check `placement.users`.

@@ -10,6 +10,6 @@
 
 **Cost.** A machine, a row and messages, which wait for version 2. While users are ahead of the topology, each node sends each peer two small messages a second.
 
-**Why not at version 1,** even if every node is of this release. Version 1 promises that any node may go back to 305d4910 at any time. That release takes users only from the topology, and a topology must not be published before it is witnessed. So a node that went back would let the revoked user in, after the operator had been told that the change was in force. One of the two promises has to go, and `upgrade` is the operator's choice of which. It needs no witness.
+**Why not at version 1,** even if every node is of this release. Version 1 promises that any node may go back to 305d4910 at any time. That release takes users only from the topology, and a topology must not be published before it is witnessed. So a node that went back would let the revoked user in, after the operator had been told that the change was in force. One of the two promises has to go, and `upgrade` is the operator's choice of which. It needs no witness. Until then the operator is never told that the change is in force. `version-1-revokes-only-with-the-witness.py` shows it, and is expected to fail.
 
 **Test.** `RevocationTest.usersAreRevokedWhileTheWitnessIsAway`, and the check `placement.users.witness-away`.

@@ -10,6 +10,6 @@
 
 **Cost.** One small exchange between each pair of nodes for each change, from version 2 on. A cluster without users sends nothing.
 
-**At version 1** it stays open, though a fix is possible. Any peer may be of 305d4910 by the time that a message arrives, and version 1 has no message by which a peer shows its users. A node could send every peer the topology blindly, for ever. That was not built: `upgrade` closes the gap.
+**At version 1** there is no message by which a peer shows its users. So a node with users shows every peer its topology's epoch, twice a second, until `upgrade`. It uses `TopologyQuery`, on which a node of 305d4910 also fetches what it lacks. That costs two small exchanges a second with each peer.
 
-**Test.** `RevocationTest.aChangeReachesANodeThroughItsOnlyPeer`.
+**Tests.** `RevocationTest.aChangeReachesANodeThroughItsOnlyPeer` and `soItDoesAtVersionOne`.

@@ -8,7 +8,7 @@
 
 **What failed.** Earlier and quicker refusals alone. They only moved the limit to about 300,000 commands.
 
-**Not chosen.** To wait for as long as the client reads, since a stop is promised to end in 10 s. Or to refuse such pipelines always, though they are safe without a stop.
+**Not chosen.** To serve all of it, which would make such stops slow as a rule. [A stop waits longer](bug-372-stop-between-pieces.md) only for a client that has yet to read the line. Or to refuse such pipelines always, though they are safe without a stop.
 
 **Cost.** More of a long pipeline is refused at a stop. The caller of a very long one gets `InvalidResponse`, and does not learn which part ran.
 

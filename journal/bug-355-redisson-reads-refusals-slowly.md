@@ -18,6 +18,6 @@ The end of a pipeline is a silence at the end of a request, or of a line if it i
 
 **Cost.** That silence is added to a pipeline's time, and to the 2 s of its first command. A batch of over some 65,000 commands is refused whole, as is one that takes over 1.5 s to arrive.
 
-**What no server can tell.** A batch that stalls at such a place, for longer, equals a short one, and its first part runs. And a client that stands still while it reads can miss its own 3 s, as with Redis.
+**What no server can cure.** A batch that stalls at such a place, for longer, has sent the same bytes as a short one whose caller waits. A server that ever runs the short one runs this part too. If the rest is then too long for Redisson to read in 3 s, it resends whatever the server does: replies come too late, a close or a silence is a reason by itself, and it ignores a protocol error. The copy equals a new batch. A longer silence only moves the case, and is added to every batch's time. A client that stands still while it reads can likewise miss its own 3 s, as with Redis. `stalled-batch-runs-twice.py` shows it with a stand-in, and is expected to fail.
 
 **Tests.** `ClientTimerTest.noneOfAPipelineRunsIfItIsTooLongToRefuseInTime`, `norOfOneWhoseEndDoesNotCome`, `aSteadyStreamBehindABacklogIsServed`, `aLongPipelineThatTricklesInIsNotTakenForAStream` and `refusalsComeInTimeForTheClientToReadThem`.

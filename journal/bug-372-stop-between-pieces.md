@@ -10,10 +10,12 @@
 
 Ending once the line was acknowledged and 100 ms were quiet failed too. redis-py reads only once it has written all. Beside eight busy threads, its next piece came after the process had ended and met a reset, so it resent: 200,000 `INCR`s left 201,206. Now the node throws input away until the client closes, or the 5 s end. It warns if the client wrote on and has not closed.
 
-**What remains.** A program that is still writing one pipeline 5 s after the stop began, or that had stood still for 5 s after a small piece. Both of that test's programs write for longer, and still resend. Waiting for them would break the promise that a stop ends in 10 s, and was not tried. To cover the one that stands still, every pooled RESP3 connection that has ever written would fail once at each restart.
+A limit of 5 s was still too short for that test's programs. Now a stop waits up to 60 s for a library that has sent a plain write, as long as it writes or reads at least every 5 s. With redis-py 7.4 writing one pipeline for 15 s, the stop took 14.6 s and nothing ran twice.
+
+**What remains,** and why no stop that ends can cure it. A program that stands still amid a pipeline has sent the same bytes as one whose pooled connection lies idle. Once the process has ended, the kernel answers its next piece with a reset. redis-py takes every failed write for a reason to resend, before it has read anything. The copy equals a new pipeline, and may go to another node. So the only safe stop waits until every idle pool has closed, which may be never. A service manager then kills the node, and that is [B261](bug-261-resend-on-a-new-connection.md). Any other limit than 5 s and 60 s only moves the case.
 
 **Not chosen.** To close only after a long run of refusals. A thread can be held up for longer than any run.
 
-**Cost.** Under such load a stop takes 3 s in place of 0.8 s, and over 5 s if a connection that got the line lies idle. If the pipeline had ended, the pool of redis-py finds the line and connects again. With RESP3, or if the line comes just too late, it does not, and the next command fails once, with no effect.
+**Cost.** Under such load a stop takes 3 s in place of 0.8 s, and over 5 s if a connection that got the line lies idle. It takes over a minute if a client writes on for that long, where 10 s were promised. The systemd unit now allows 80 s. If the pipeline had ended, the pool of redis-py finds the line and connects again. With RESP3, or if the line comes just too late, it does not, and the next command fails once, with no effect.
 
-**Tests.** `OrderlyCloseTest.soDoesOneThatMayStillBeArriving`, `aStopWaitsForRedisPyToReadThatItsPipelineIsCut` and `whileItsPiecesKeepComingItIsServed`. The finder's program ran through eight stops with redis-py 7.4. `stalled-pipeline-runs-twice.py` shows what remains, and is expected to fail.
+**Tests.** `OrderlyCloseTest.soDoesOneThatMayStillBeArriving`, `aStopWaitsForRedisPyToReadThatItsPipelineIsCut`, `aStopGoesOnWaitingWhileRedisPyWritesItsPipeline` and `whileItsPiecesKeepComingItIsServed`. The finder's program ran through eight stops with redis-py 7.4. `stalled-pipeline-runs-twice.py` shows what remains, and is expected to fail.

@@ -6,6 +6,10 @@
 
 **Fix.** It weighs nothing from then on, so that limit bounds the work. The slowest `SET` took 1.3 s on a cold node, against 1.2 s with `PING`s in their place.
 
-**Still open.** A `MULTI` of 16,000 `INCRBYFLOAT`s of over 300 digits stalled another client for 1.5 s, on nodes that were kept from the JVM's full compiler. That is the arithmetic itself, and no cure was tried.
+**The same with `INCRBYFLOAT`.** A `MULTI` of 16,000 on numbers of over 300 digits stalled another client for 1.5 s, on nodes that were kept from the JVM's full compiler. `BigDecimal` converts each number to binary and back, in time that grows with the square of its length. `DecimalDigits` adds the digits as they are. FIGURES
 
-**Test.** `MultiQueueTest`.
+**Not chosen.** A bound on the digits, which would refuse stored values that the last release takes.
+
+**Cost.** None for `COMMAND`: such a transaction aborted before too. For `INCRBYFLOAT`, arithmetic of our own, which must agree with that of earlier releases.
+
+**Tests.** `MultiQueueTest`, and `DecimalDigitsTest`, which also compares 300,000 texts and their sums with `BigDecimal`.

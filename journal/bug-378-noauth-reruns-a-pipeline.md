@@ -4,16 +4,15 @@
 
 **Cause.** Since B274, `reset` ends a login, and the rest of the pipeline got `-NOAUTH`. redis-py takes that for a broken connection. It logged in with the same password, and sent the whole pipeline again.
 
-**Fix.** If a connection has named itself redis-py, and its password logs in under the new users, `LoginRenewal` logs it in again. That gives it nothing that it would not have taken by itself. Requests that were waiting are still refused, with a word on which it does not resend.
+**Fix.** Once redis-py has sent a plain write, it never gets `-NOAUTH`. It gets [the line on which it gives up](bug-347-stop-reruns-a-long-pipeline.md), and hangs up. Its next connection logs in afresh. redis-py 7.4 ran nothing twice when its user was turned off and on amid a pipeline.
+
+**What failed.** The first fix logged redis-py in again if its password still held. It still resent if the user came back within its retries, and that fix [ran half a `MULTI`](bug-403-half-a-refused-multi.md). It is gone.
 
 | Not taken | Why |
 |---|---|
 | `reset` keeps the logins if the passwords are the same | A login by a password that was removed earlier would outlive it |
-| Renewing every client's login | The guide promises that `off` and `reset` end them |
 | Another word than `-NOAUTH` | A client that fetches new passwords would keep its dead connections for ever |
 
-**What is left.** It still resends if it gets `-NOAUTH` and can log in before its retries end: if the user is turned on or made again within those seconds, or a credential provider has the new password. The safe settings prevent that. `user-off-and-on-runs-twice.py` shows it, and is expected to fail.
+**Cost.** When a login ends, even by setting the same users again, the next command on each such connection raises `InvalidResponse`, and is not retried.
 
-**Cost.** A node keeps each connection's password in memory.
-
-**Test.** `LoginRenewalTest`.
+**Test.** `NoResendTest.theEndOfALoginIsNoReason`.

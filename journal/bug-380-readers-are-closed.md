@@ -4,10 +4,18 @@
 
 **Cause.** Each connection could run 32 MiB ahead of its reader, however many did. About ten filled the clients' memory, and the node closed the largest.
 
-**Fix.** While clients hold an eighth of their memory, a library's commands go on only when all its replies have left. Each then holds a few MiB. A connection with no handshake keeps its 32 MiB, since it hears of a close and resends nothing unseen.
+**Fix.** A library that has sent a plain write is no longer closed without its replies.
 
-**Cost.** On a crowded node, large replies go in steps of about 1 MiB.
+- Its unsent replies are *owed*, and no eviction drops them. All that is owed may fill half of the clients' memory. Beyond that, a large reply becomes `-REFUSED`, or `-INDOUBT` for a write.
+- If it is evicted for its requests, the node drops those that it has not parsed, refuses those that have not begun, and sends every reply. redis-py then gets [the line on which it gives up](bug-347-stop-reruns-a-long-pipeline.md). The node throws input away until the client closes.
+- While clients hold an eighth of their memory, a library's commands go on only when all its replies have left.
 
-**What remains.** By that arithmetic, some 150 such readers at once still fill the default heap's share, and one is closed. `many-readers-run-twice.py` shows it with 400, and is expected to fail.
+With redis-py 7.4, nothing ran twice among 400 readers of 20 MB each, or among 150 writers of 12 MB each, of which 81 were evicted.
 
-**Test.** `ClientTimerTest.onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies`.
+**What failed.** The last rule alone, which was the first fix. It moved the limit from ten readers to some 150.
+
+**Cost.** On a crowded node, large replies go in steps of about 1 MiB. While some 150 such clients leave large replies unread, those of the others are refused.
+
+**What remains.** Memory is finite, and refusals take some. If unread small replies fill a further 128 MiB at the default heap, beyond what the kernel holds, a client that adds to them is closed. An eviction inside `MULTI` or `WATCH` still ends them, as a crash does. Neither was reached with a stock client.
+
+**Tests.** `NoResendTest.norAreLargeRepliesForACrowd` and `oneThatIsEvictedStillGetsItsReplies`, and `ClientTimerTest.onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies`.

@@ -6,4 +6,6 @@
 
 **Fix.** Such a connection is closed without a reply, as one that comes a moment later is. `INFO` keeps the real limit during a stop.
 
+**Cost.** Such a client gets no reason for the close. Speed and formats are unchanged.
+
 **Test.** `OrderlyCloseTest.oneThatIsAcceptedAsTheStopBeginsIsClosedWithoutAWord`.

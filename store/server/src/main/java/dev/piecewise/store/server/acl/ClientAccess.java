@@ -63,7 +63,6 @@ public final class ClientAccess {
   private boolean unrestricted;
 
   private final RightsInUse rightsInUse;
-  private final LoginRenewal renewal = new LoginRenewal();
 
   /** The one whose rights are the {@link #rightsInUse}, or null. */
   private Account inUse;
@@ -73,6 +72,9 @@ public final class ClientAccess {
 
   /** Carries out an AUTH that is queued by MULTI. Null if there is none. */
   private Runnable queuedLogIn;
+
+  /** Null unless a MULTI was refused, and its client has neither ended it nor logged in since. */
+  private Problem refusalOfMulti;
 
   public ClientAccess(AccessControl control) {
     this.control = control;
@@ -98,8 +100,7 @@ public final class ClientAccess {
   public ScreenedRequest screen(List<Bytes> words, ParsedRequest request, boolean insideMulti) {
     revocationsAtScreening = revocations();
     if (table != control.table()) {
-      UserTable latest = control.table();
-      become(renewal.renewed(loggedIn, latest), latest);
+      become(loggedIn, control.table());
     }
     if (!insideMulti) {
       revocationsAtMulti = revocationsAtScreening;
@@ -109,15 +110,16 @@ public final class ClientAccess {
       inUse = account;
       rightsInUse.use(loggedIn, inUse.permissions(), table);
     }
-    if (unrestricted && (request instanceof Call.Concurrent || request instanceof Call.Data)) {
+    if (refusalOfMulti == null
+        && unrestricted
+        && (request instanceof Call.Concurrent || request instanceof Call.Data)) {
       return unedited(request);
-    }
-    if (request instanceof Call.Local(SessionRequest.Set(var label, String library))
-        && label == SessionRequest.Label.LIBRARY_NAME) {
-      renewal.noteLibrary(library);
     }
     Account formerLogIn = loggedIn;
     ParsedRequest judged = judge(words, request, insideMulti);
+    if (!insideMulti) {
+      judged = behindRefusedMulti(words, request, judged);
+    }
     if (loggedIn != formerLogIn) {
       return new ScreenedRequest(judged, UnaryOperator.identity(), true, revocationsAtScreening);
     }
@@ -155,6 +157,22 @@ public final class ClientAccess {
           new RespReply.Array(items.stream().map(ClientAccess::withoutNodeRequests).toList());
       default -> reply;
     };
+  }
+
+  /** The commands of a MULTI that was refused must not run one by one, whatever rights come. */
+  private ParsedRequest behindRefusedMulti(
+      List<Bytes> words, ParsedRequest request, ParsedRequest judged) {
+    if (request instanceof Call.Control && request != Call.Control.UNWATCH) {
+      refusalOfMulti =
+          request == Call.Control.MULTI && judged instanceof Call.Refused(Problem why) ? why : null;
+    } else if (refusalOfMulti != null
+        && judged instanceof Call call
+        && (call.isPlainWrite()
+            || call instanceof Call.Concurrent
+            || call instanceof Call.Keyspace)) {
+      return CommandTable.refuse(words.getFirst(), refusalOfMulti);
+    }
+    return judged;
   }
 
   /** Even an EXEC that may not run ends its transaction. */
@@ -254,7 +272,7 @@ public final class ClientAccess {
     } else if (name.equals(User.DEFAULT.name()) && table.anonymous().isPresent()) {
       // It has proved nothing, and must not outlast the password that this user may be given.
       if (request.user().isPresent()) {
-        logInAs(null, null, insideMulti);
+        logInAs(null, insideMulti);
       }
       return request.user().isPresent() ? new Call.Local(success) : new Call.Failing(NO_PASSWORD);
     } else {
@@ -263,14 +281,14 @@ public final class ClientAccess {
     if (found.isEmpty()) {
       return new Call.Failing(WRONG_PASSWORD);
     }
-    logInAs(found.get(), request.password(), insideMulti);
+    logInAs(found.get(), insideMulti);
     return new Call.Local(success);
   }
 
-  private void logInAs(Account who, Bytes password, boolean insideMulti) {
+  private void logInAs(Account who, boolean insideMulti) {
     Runnable logIn =
         () -> {
-          renewal.notePassword(password);
+          refusalOfMulti = null;
           become(who, control.table());
         };
     if (insideMulti) {

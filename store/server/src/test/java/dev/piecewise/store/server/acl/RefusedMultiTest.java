@@ -14,29 +14,41 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** B378. On NOAUTH, redis-py logs in again and resends its whole pipeline. */
-class LoginRenewalTest {
+/** B403. Rights that return amid a transaction do not let its rest run. */
+class RefusedMultiTest {
   private final CommandTable table = new CommandTable(true);
   private final AccessControl control =
-      new AccessControl(_ -> false, ClusterSecret.draw(), true, _ -> new CompletableFuture<>());
+      new AccessControl(_ -> false, ClusterSecret.draw(), false, _ -> new CompletableFuture<>());
   private final ClientAccess client = new ClientAccess(control);
   private UserList users = UserList.NONE;
 
   @Test
-  void redisPyIsToldNoauthOnlyIfItsPasswordNoLongerLogsIn() {
+  void aLoginThatHasEndedStaysSo() {
     setUser("app on >pw ~* +@all");
     send("auth app pw");
     send("client setinfo lib-name redis-py");
+    setUser("app off");
+    send("multi");
+    setUser("app on");
 
-    setUser("app reset on >pw ~a +@all");
-    assertThat(send("incr a")).isNotInstanceOf(Call.Refused.class);
-    assertThat(send("incr b").toString()).contains("NOPERM");
+    assertThat(send("incr a").toString()).contains("NOAUTH");
+    send("auth app pw");
+    assertThat(send("incr a")).isInstanceOf(Call.Data.class);
+  }
 
-    for (String rules : List.of("off", "reset on >other ~* +@all")) {
-      setUser("app " + rules);
-      assertThat(send("incr a").toString()).as(rules).contains("NOAUTH");
-    }
+  @ParameterizedTest
+  @CsvSource({"off, on, exec", "-multi, +multi, discard"})
+  void writesAreRefusedUntilTheTransactionEnds(String before, String after, String end) {
+    setUser("default " + before);
+    assertThat(send("multi")).isInstanceOf(Call.Refused.class);
+    setUser("default " + after);
+
+    assertThat(send("incr a")).isInstanceOf(Call.Refused.class);
+    send(end);
+    assertThat(send("incr a")).isInstanceOf(Call.Data.class);
   }
 
   private void setUser(String rules) {
