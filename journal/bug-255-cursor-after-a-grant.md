@@ -14,7 +14,7 @@
 
 So the key no longer changes. A `CursorKey` is drawn before the first user is made, or just after `upgrade`, and is kept among the users under a name that no client can set or see. Its cursors lie above 2^53, where none of the secret's do, so each kind is refused in place of the other. A page that passes no aligned place gets an exact cursor, above 2^54. That costs one more change in the directory, and an error for scans that span the upgrade. Whoever has read a data folder can decipher cursors even after the secret is replaced.
 
-At version 1 the key must stay the secret, since any node may be of 305d4910, which reads every other number as a place or as the end. So the old odds remain if the secret is replaced before `upgrade`. To close that too, every such scan would have to be refused until then. A cursor that is taken to another cluster, such as a restored one, gets the error with those odds too.
+At version 1 the key must stay the secret, since any node may be of 305d4910, which reads every other number as a place or as the end. So the old odds remain if the secret is replaced before `upgrade`. To close that too, every such scan would have to be refused until then. `version-1-misreads-a-cursor.py` picks an unlucky secret, and is expected to fail. A cursor that is taken to another cluster, such as a restored one, gets the error with those odds too.
 
 During an upgrade from 305d4910, such a user's cursor from an old node gets the error on a new one. An old node reads the usual new cursor rightly, but took the rare exact one for the scan's end, which was a new wrong answer. So no exact cursor is given while the cluster's version is 1. Such a page gets an error, and the same cursor works with a larger `COUNT`. Two other cures were not taken. An old node refuses only what is no unsigned 64-bit number, which clients cannot keep. And accepting unaligned places during an upgrade would bring back the odds of one in 64.
 

@@ -1,10 +1,7 @@
 """Before `upgrade`, with every node up and the witness away, the operator must be able to delete a user."""
 from apps import *
 
-c = Nodes(3, 1)
-need(c.verb("down").returncode == 0, "the stop")
-for node in [] if CONTROL else range(3): os.remove(c.data(node) + "/cluster-version-2")
-need(c.verb("up").returncode == 0, "the start")
+c = at_version(2 if CONTROL else 1)
 admits = lambda: Client(0).call("AUTH", "clerk", "a-long-password") == "OK"
 need(until(lambda: Operator(0).call("ACL", "SETUSER", "clerk", "on", ">a-long-password") == "OK", 30) and admits(), "the user")
 os.rename(c.dir + "/witness", c.root + "/away")
