@@ -2,7 +2,7 @@
 from apps import *
 
 c = at_version(2 if CONTROL else 1)
-admits = lambda: Client(0).call("AUTH", "clerk", "a-long-password") == "OK"
+admits = lambda: any(Client(node).call("AUTH", "clerk", "a-long-password") == "OK" for node in range(3))
 need(until(lambda: Operator(0).call("ACL", "SETUSER", "clerk", "on", ">a-long-password") == "OK", 30) and admits(), "the user")
 os.rename(c.dir + "/witness", c.root + "/away")
 revoked = until(lambda: Operator(0).call("ACL", "DELUSER", "clerk") and not admits(), 15)
