@@ -69,7 +69,8 @@ final class PreparedTransactions {
 
   /**
    * The holders that are known to commit, and wait for the {@link ExpansionThrottle}. To all else
-   * they are undecided, as if the decision were still on its way.
+   * they are undecided, as if the decision were still on its way. Their votes count as told, since
+   * a backup may have announced the commit.
    */
   private final SequencedSet<AttemptId> throttled = new LinkedHashSet<>();
 
@@ -294,6 +295,7 @@ final class PreparedTransactions {
         && holder.votedYes
         && !expansionThrottle.admitDecided(holder.pendingRequest.expansionBytes(), context)) {
       throttled.add(attemptId);
+      deferredVoteReplies.disclose(holder.pendingRequest, context);
     } else {
       apply(attemptId, commit, context);
     }

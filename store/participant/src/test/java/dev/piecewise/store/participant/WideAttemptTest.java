@@ -10,6 +10,7 @@ import dev.piecewise.store.contracts.shard.PeerShard;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.TransactionAge;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +92,59 @@ class WideAttemptTest {
     prepare(attempt, store.cut(Optional.empty(), ops));
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(decisions).hasSize(3 * (SHARDS - 1)).noneMatch(Shard.Decide::commit);
+  }
+
+  /** B423. Its own vote is held back for a read, which waits for an older attempt. */
+  @Test
+  void noReadGoesBeforeACommitThatABackupHasAnnouncedAndHasNoRoomFor() {
+    useShards(24);
+    simulation.suspected.add(SimulatedStore.SELF.node());
+    var older = new AttemptId(0, 1, 0);
+    var wide = new AttemptId(0, 1, 1);
+    Subtransaction unreachable = parts.removeLast();
+    List<Integer> slots = parts.stream().map(Subtransaction::slot).toList();
+    Bytes key =
+        parts.stream()
+            .filter(
+                it ->
+                    BackupCoordinator.of(wide, slots, it.slot())
+                        .filter(backup -> backup.rank() == 0)
+                        .isPresent())
+            .findAny()
+            .orElseThrow()
+            .ops()
+            .getFirst()
+            .key();
+    int backup = store.shardOf(key);
+    var credit = new Op.Add(key, 1);
+    var large = new Op.SetRange(Bytes.of("{" + key.utf8() + "}large"), 100_000, Bytes.of("x"));
+    parts.replaceAll(
+        it -> it.ops().getFirst().key().equals(key) ? Subtransaction.of(credit, large) : it);
+    prepare(older, List.of(Subtransaction.of(credit), unreachable));
+    simulation.runFor(Duration.ofMillis(8));
+    simulation.cutLinks.add(Set.of(backup, store.shardOf(unreachable.ops().getFirst().key())));
+    Subtransaction get = Subtransaction.of(new Op.Get(key));
+    store.read(get, _ -> {});
+    simulation.runFor(Duration.ofMillis(5));
+    simulation.expansionPoolBytes = 0;
+    prepare(wide);
+    simulation.runFor(Duration.ofMillis(20));
+    assertThat(decisions).isNotEmpty().allMatch(Shard.Decide::commit);
+
+    var meanwhile = new ArrayList<Vote>();
+    store.read(get, meanwhile::addAll);
+    simulation.runFor(Duration.ofMillis(5));
+    simulation
+        .contextOf(SimulatedStore.SELF)
+        .send(Shard.at(backup, backup), new Shard.Decide(older, false, List.of()));
+    simulation.runFor(Duration.ofMillis(5));
+    simulation.expansionPoolBytes = Long.MAX_VALUE;
+    simulation.runFor(Duration.ofMillis(100));
+    var afterwards = new ArrayList<Vote>();
+    store.read(get, afterwards::addAll);
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(meanwhile).isNotEmpty().isEqualTo(afterwards);
   }
 
   /** A part that had not been told would ask in the end. Each question goes to three replicas. */
