@@ -26,6 +26,10 @@ import java.util.stream.Stream;
 public final class PiecewiseClient implements AutoCloseable {
   private static final long FIRST_PAUSE_MILLIS = 20;
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
+
+  /** An upgrade, or a change of the user's rights, can make a scan begin again. */
+  private static final int MOST_SCANS = 20;
+
   private static final int LARGEST_PAGE = 1_000;
   private static final String[] TRANSIENT = {"TRYAGAIN", "REFUSED", "INDOUBT", "LOADING", "NOAUTH"};
 
@@ -172,6 +176,18 @@ public final class PiecewiseClient implements AutoCloseable {
       throw new IllegalArgumentException("give a prefix with a hash tag, and a positive limit");
     }
     String pattern = prefix.replaceAll("[*?\\[\\\\]", "\\\\$0") + "*";
+    for (int scans = 1; ; scans++) {
+      try {
+        return scan(pattern, limit);
+      } catch (PiecewiseException failure) {
+        if (scans == MOST_SCANS || !"ERR invalid cursor".equals(failure.getMessage())) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private List<String> scan(String pattern, int limit) {
     var keys = new FirstKeys(limit);
     String cursor = "0";
     do {

@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +34,7 @@ class BlockedKeyTest {
   private final Map<String, Socket> lastSocketByWord = new ConcurrentHashMap<>();
   private final CountDownLatch probeArrived = new CountDownLatch(1);
   private final CountDownLatch released = new CountDownLatch(1);
+  private final Queue<String> pages = new ConcurrentLinkedQueue<>();
   private volatile boolean keepsReadsWaiting;
   private ServerSocket node;
   private PiecewiseClient client;
@@ -102,6 +105,16 @@ class BlockedKeyTest {
     assertThat(lastSocketByWord.get("held")).isNotSameAs(lastSocketByWord.get("free"));
   }
 
+  /** B404. */
+  @Test
+  void aScanWhoseCursorIsRefusedBeginsAgain() {
+    pages.add("*2\r\n$1\r\n7\r\n*1\r\n$4\r\n{a}1");
+    pages.add("-ERR invalid cursor");
+    pages.add("*2\r\n$1\r\n0\r\n*2\r\n$4\r\n{a}1\r\n$4\r\n{a}2");
+
+    assertThat(client.keys("{a}", 5)).containsExactly("{a}1", "{a}2");
+  }
+
   private Void serve(Socket socket) throws IOException, InterruptedException {
     try (socket) {
       var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
@@ -129,6 +142,7 @@ class BlockedKeyTest {
       case "HELLO" -> "-NOPROTO";
       case "PIECEWISE" -> "$" + CONFIG.length() + "\r\n" + CONFIG;
       case "NODES" -> "*0";
+      case "SCAN" -> pages.remove();
       case "TXN" -> "+COMMITTED";
       case "MGET" -> "*1\r\n$1\r\n1";
       default -> "+OK";

@@ -1,0 +1,11 @@
+# B404: the Java client's `keys` threw during a rolling upgrade
+
+**Found by** an independent test of the fix of [B255](bug-255-cursor-after-a-grant.md). For a user who may read a part of the range, 85 of 208 calls got `ERR invalid cursor`.
+
+**Cause.** A new node refuses the enciphered cursor of a node of 305d4910. The client may ask another node for each page, and never began again.
+
+**Fix.** It begins the scan again, up to 20 times. That also covers a change of the user's rights.
+
+**Cost.** Such a call takes longer. A scan of many pages can still fail each time while releases are mixed.
+
+**Test.** `BlockedKeyTest.aScanWhoseCursorIsRefusedBeginsAgain`.
