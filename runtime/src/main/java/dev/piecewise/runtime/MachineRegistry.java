@@ -48,6 +48,13 @@ final class MachineRegistry {
     return cells.get(address);
   }
 
+  <M> List<Ref<M>> serving(Interface<M> face) {
+    return cells.keySet().stream()
+        .filter(it -> it.face().equals(face))
+        .map(it -> it.as(face))
+        .toList();
+  }
+
   MachineBinding bindingOf(Interface<?> face) {
     MachineBinding machineBinding = bindings.get(face);
     if (machineBinding == null) {

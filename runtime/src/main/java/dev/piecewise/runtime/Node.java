@@ -195,6 +195,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Sends to each of this node's machines with an interface, even one that has yet to start. */
+  public <M> void sendToAll(Interface<M> face, M message) {
+    machineRegistry.serving(face).forEach(to -> send(to, message));
+  }
+
   /** Stops a machine, if it runs, once it has handled what this thread sent it. */
   public void stop(Ref<?> machine) {
     stop(machine, () -> {});

@@ -23,7 +23,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Works out what forcing will give up, from the replicas that the shards will go on with. A
@@ -36,12 +38,15 @@ final class Losses {
 
   private static final int UNLISTED_AT_A_TIME = 10_000;
 
+  private static final String UNLESS_IN_HISTORY =
+      "except for TXNs that this cluster ran at version 2 or later, while their ids are kept";
+
   /**
    * A transaction that is aborted, or stays applied on only some of its shards.
    *
    * @param id the client's, or null if it has none or no shard still knows it
    * @param idHex the same in hexadecimal, since an id need not be text
-   * @param slots one for each of its parts
+   * @param slots at least one for each of its parts that is known
    * @param lostOn the shards that lack their parts
    * @param keys for each shard that shows it, the keys there, unless that shard has forgotten them
    */
@@ -83,12 +88,15 @@ final class Losses {
       lines.add(
           start
               + "cannot know of lost writes that have left no vote or id on any surviving replica,"
-              + " or of transactions whose keys a split has since put on different shards.");
+              + " or of transactions whose keys a split has since put on different shards, "
+              + UNLESS_IN_HISTORY
+              + ".");
       if (votesForgottenBefore != null) {
         lines.add(
             start
-                + "cannot know all that is left half applied: the other shards have forgotten their"
-                + " votes from before "
+                + "cannot know what is left half applied, "
+                + UNLESS_IN_HISTORY
+                + ": the other shards have forgotten their votes from before "
                 + votesForgottenBefore
                 + ".");
       }
@@ -159,7 +167,7 @@ final class Losses {
         forgottenBelow =
             Math.max(
                 forgottenBelow,
-                read(source.get(), leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
+                read(source.get(), _ -> leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
       }
     }
     search.passOnUnlisted();
@@ -213,6 +221,8 @@ final class Losses {
           kept.keySet().stream()
               .filter(it -> sign.slots().stream().anyMatch(it.slots()::contains))
               .filter(it -> !kept.get(it).has(sign))
+              // It may have committed this since its votes were read.
+              .filter(it -> !(it.shard() == shard && it.serving()))
               .map(Damaged::shard)
               .sorted()
               .toList();
@@ -231,6 +241,7 @@ final class Losses {
       }
       SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();
       keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
+      List<Integer> slots = before == null ? sign.slots() : union(before.slots(), sign.slots());
       boolean namedBefore = sign.id() == null && before != null;
       found.put(
           attemptId,
@@ -239,9 +250,14 @@ final class Losses {
               timeOf(attemptId.stamp()),
               namedBefore ? before.id() : sign.id(),
               namedBefore ? before.idHex() : sign.idHex(),
-              sign.slots(),
-              lostOn,
+              slots,
+              before == null ? lostOn : union(before.lostOn(), lostOn),
               keys));
+    }
+
+    /** A shard's history has the slots of only its own part. */
+    private static List<Integer> union(List<Integer> some, List<Integer> more) {
+      return Stream.concat(some.stream(), more.stream()).distinct().sorted().toList();
     }
   }
 
@@ -258,7 +274,8 @@ final class Losses {
     long forgottenBelow =
         shard
             .source()
-            .map(it -> read(it, 0, AttemptEvidence.FROM_VOTES, thinned, reader))
+            .map(
+                it -> read(it, forgotten -> forgotten, AttemptEvidence.FROM_VOTES, thinned, reader))
             .orElse(0L);
     return new Kept(forgottenBelow, thinned, votes);
   }
@@ -266,10 +283,12 @@ final class Losses {
   /**
    * Returns the stamp below which the replica has forgotten its votes, and adds what it has
    * thinned.
+   *
+   * @param leastStampGiven the least stamp that is wanted, given that one as far as it is known
    */
   private long read(
       Source source,
-      long leastStamp,
+      LongUnaryOperator leastStampGiven,
       String firstRow,
       Set<CollectedRange> thinned,
       Consumer<Sign> reader) {
@@ -277,6 +296,7 @@ final class Losses {
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
       for (String next = log ? Long.toString(source.after() + 1) : firstRow; next != null; ) {
+        long leastStamp = leastStampGiven.applyAsLong(forgottenBelow);
         AttemptEvidence page =
             nodes.apply(
                 source.node(),

@@ -42,6 +42,10 @@ final class ClockQuorum {
     return readings.size() >= majority();
   }
 
+  long reachedMillis() {
+    return reachedMillis;
+  }
+
   boolean hasPassed(long untilMillis) {
     return untilMillis < reachedMillis;
   }

@@ -132,6 +132,7 @@ final class Keyspace {
               !TransactionIds.isDated(idClaim.id())));
     }
     logCountUnless(before);
+    writePipeline.commitHistory().add(request);
     if (writePipeline.changeLog().isOn()) {
       int omitted =
           ChangeBatch.Commit.stepsOf(request.subtransaction) - ChangeBatch.Commit.stepsOf(share);

@@ -31,6 +31,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * One replica of a shard. While its table leads it runs a {@link ShardLeader}; otherwise it only
@@ -91,7 +92,7 @@ public final class Participant implements Machine<Object> {
 
   private final int shard;
   private final Optional<SlotRange> foundedWith;
-  private final ParticipantSettings participantSettings;
+  private ParticipantSettings participantSettings;
   private final String fetcher;
 
   /** Those who asked something since the last news of a leader, and will be told the next. */
@@ -135,11 +136,17 @@ public final class Participant implements Machine<Object> {
    */
   public static Blueprint blueprint(
       ShardMap founding, ParticipantSettings participantSettings, String fetcher) {
+    return blueprint(founding, () -> participantSettings, fetcher);
+  }
+
+  /** The same with settings that are read at each start. */
+  public static Blueprint blueprint(
+      ShardMap founding, Supplier<ParticipantSettings> participantSettings, String fetcher) {
     return new Blueprint(
         INTERFACES,
         self ->
             new Participant(
-                founding, ReplicaGroup.idOf(self.name()), participantSettings, fetcher));
+                founding, ReplicaGroup.idOf(self.name()), participantSettings.get(), fetcher));
   }
 
   /**
@@ -252,6 +259,13 @@ public final class Participant implements Machine<Object> {
       listedIds.add(ids, context);
       if (shardLeader != null) {
         shardLeader.markUncertain(ids, context);
+      }
+      return;
+    }
+    if (message instanceof Reconciliation.KeepHistory) {
+      participantSettings = participantSettings.keepingHistory(true);
+      if (shardLeader != null) {
+        shardLeader.keepHistory();
       }
       return;
     }

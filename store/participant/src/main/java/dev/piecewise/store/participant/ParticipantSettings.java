@@ -17,6 +17,10 @@ import java.util.Optional;
  *     disks of 750 MiB were full after 417 MiB of traffic. It is on in production, and otherwise
  *     off so that the older checks keep their states and traces. Turn it on in a check of long
  *     outages. See journal/bug-40-votes-fill-disks.md
+ * @param keepsHistory whether it keeps a {@link CommitHistory} from its start, by which {@code
+ *     recover} finds the transactions that it leaves half applied. It is off while the cluster's
+ *     version has no such rows, and in the checks that do not look at them. See
+ *     journal/bug-242-lost-list.md
  */
 public record ParticipantSettings(
     Limits limits,
@@ -24,7 +28,8 @@ public record ParticipantSettings(
     Copying copying,
     Duration forgettingPeriod,
     Optional<Retention> retention,
-    Optional<Upkeep> upkeep) {
+    Optional<Upkeep> upkeep,
+    boolean keepsHistory) {
   /** In production, whatever the retention time. */
   public static final int GENERATIONS_KEPT = 5;
 
@@ -111,7 +116,12 @@ public record ParticipantSettings(
       Copying copying,
       Duration forgettingPeriod,
       Optional<Retention> retention) {
-    this(limits, patience, copying, forgettingPeriod, retention, Optional.empty());
+    this(limits, patience, copying, forgettingPeriod, retention, Optional.empty(), false);
+  }
+
+  public ParticipantSettings keepingHistory(boolean keeps) {
+    return new ParticipantSettings(
+        limits, patience, copying, forgettingPeriod, retention, upkeep, keeps);
   }
 
   public static ParticipantSettings production(Duration retention) {
@@ -124,7 +134,8 @@ public record ParticipantSettings(
         new Copying(1_024, 128 << 10, 16L << 20, 16, Duration.ofMillis(2), Duration.ofMillis(250)),
         forgettingPeriod,
         Optional.of(new Retention(kept, GENERATIONS_KEPT, Duration.ofMillis(250))),
-        Optional.of(new Upkeep(Duration.ofMillis(500), 6)));
+        Optional.of(new Upkeep(Duration.ofMillis(500), 6)),
+        true);
   }
 
   /**

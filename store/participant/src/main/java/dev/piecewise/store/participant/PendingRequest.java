@@ -13,6 +13,7 @@ import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -194,6 +195,22 @@ final class PendingRequest implements RowTask {
   /** Only if it has a claim. */
   CachedRow idRow() {
     return needs[0].cached;
+  }
+
+  /** The client's, if its part claims one or its vote names one. Only once it has a vote. */
+  Optional<Bytes> transactionId() {
+    return subtransaction.claim().map(Subtransaction.IdClaim::id).or(voteRow::idOfVote);
+  }
+
+  boolean isInOneSlot() {
+    return lowestSlot == highestSlot;
+  }
+
+  /** Those of its rows, each once. */
+  List<Integer> ownSlots() {
+    return isInOneSlot()
+        ? List.of(slot)
+        : Arrays.stream(needs).map(need -> RowKeys.slotIn(need.row())).distinct().toList();
   }
 
   /** A slot of one of its rows that is not among these, if there is one. */

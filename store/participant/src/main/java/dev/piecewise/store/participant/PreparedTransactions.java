@@ -11,7 +11,6 @@ import dev.piecewise.store.contracts.shard.PeerShard.VoteKind;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
-import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.shard.VoteEvaluator;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -229,14 +228,7 @@ final class PreparedTransactions {
   /** The client's id, if the attempt holds keys here and its part claims or names one. */
   Optional<Bytes> idOf(AttemptId attemptId) {
     Holder holder = holders.get(attemptId);
-    return holder == null
-        ? Optional.empty()
-        : holder
-            .pendingRequest
-            .subtransaction
-            .claim()
-            .map(Subtransaction.IdClaim::id)
-            .or(() -> holder.pendingRequest.voteRow.idOfVote());
+    return holder == null ? Optional.empty() : holder.pendingRequest.transactionId();
   }
 
   long oldestStamp() {

@@ -63,7 +63,7 @@ final class ReconciliationHandler {
       case Reconciliation.FindOutcome find -> search(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
       case Reconciliation.MarkGuess guess -> uncertainOutcomes.add(guess);
-      case Reconciliation.MarkUncertain _ ->
+      case Reconciliation.MarkUncertain _, Reconciliation.KeepHistory _ ->
           throw new BrokenPromise("the replica takes this order");
     }
   }

@@ -154,6 +154,10 @@ final class RetentionSweeper {
       sweepDue = false;
       sweepFrom = sweepStart;
       sweepStart = RowKeys.EXPIRING_FROM;
+      // An id commits by its deadline, and is kept for the retention time from then.
+      writePipeline
+          .commitHistory()
+          .forgetDeadlinesBefore(clocks.reachedMillis() - retention.time().toMillis());
       chooseSweepEnd();
       askForPage(context);
     }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * j sequence       LoggedChanges
  * m name           Key count, Ownership record, CopyProgress, Final chunk, Inheritance and LatestMove: the shard's own
  * s name           Watermarks, Generation, LastLoss, ChangeLogHead, and the progress of upkeep
+ * t deadline attempt  CommittedParts
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
  * x row            Changed
@@ -77,6 +78,7 @@ public final class RowKeys {
   private static final byte DELETION = 'e';
   private static final byte ID = 'f';
   private static final byte CHANGE_BATCH = 'j';
+  private static final byte HISTORY = 't';
   private static final byte UNDECIDED = 'u';
   private static final byte VOTE = 'v';
   private static final int PLACE_BYTES = 1 + Short.BYTES + Integer.BYTES;
@@ -101,7 +103,7 @@ public final class RowKeys {
 
   /**
    * All that a child needs with some slots, in order. It gets every vote and undecided attempt:
-   * those of other slots do it no harm, and are soon gone.
+   * those of other slots do it no harm, and are soon gone. It also gets its {@link CommitHistory}.
    */
   static List<Range> inheritedWith(SlotRange slots) {
     var ranges = new ArrayList<>(ownedWith(slots));
@@ -249,6 +251,18 @@ public final class RowKeys {
   public static Bytes vote(AttemptId attemptId) {
     ByteBuffer row = ByteBuffer.allocate(1 + 3 * Long.BYTES).put(VOTE).putLong(attemptId.stamp());
     return Bytes.wrap(row.putLong(attemptId.origin()).putLong(attemptId.number()).array());
+  }
+
+  /** An attempt commits once on a shard, so a row's first one tells it from the others. */
+  static Bytes history(long deadlineMillis, AttemptId first) {
+    Bytes vote = vote(first);
+    return historyFrom(deadlineMillis).concat(vote.slice(1, vote.length()));
+  }
+
+  /** Just before the rows of the history with this deadline. */
+  static Bytes historyFrom(long deadlineMillis) {
+    return Bytes.wrap(
+        ByteBuffer.allocate(1 + Long.BYTES).put(HISTORY).putLong(deadlineMillis).array());
   }
 
   public static AttemptId attemptIn(Bytes voteRow) {

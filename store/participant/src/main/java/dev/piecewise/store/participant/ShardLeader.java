@@ -206,6 +206,13 @@ final class ShardLeader {
             uncertainOutcomes);
     clockSkewHints = new ClockSkewHints(lockManager);
     patrolPeriod = participantSettings.patience().patrol();
+    if (participantSettings.keepsHistory()) {
+      keepHistory();
+    }
+  }
+
+  void keepHistory() {
+    writePipeline.commitHistory().turnOn();
   }
 
   void begin(Context context) {

@@ -79,6 +79,34 @@ public sealed interface ShardRow extends Table.Sized {
     }
   }
 
+  /** A row of the {@link CommitHistory}. */
+  record CommittedParts(List<CommittedPart> parts) implements ShardRow {
+    public CommittedParts {
+      parts = List.copyOf(parts);
+    }
+
+    CommittedParts touching(SlotRange slots) {
+      return new CommittedParts(
+          parts.stream().filter(it -> it.slots().stream().anyMatch(slots::contains)).toList());
+    }
+
+    @Override
+    public int approximateBytes() {
+      int bytes = 0;
+      for (CommittedPart part : parts) {
+        bytes += overheadWith(part.slots()) + part.id().length();
+      }
+      return bytes;
+    }
+  }
+
+  /**
+   * One shard's part of a committed transaction with an id.
+   *
+   * @param slots all of this part's. The id's {@link OutcomeRecord} names the other parts
+   */
+  record CommittedPart(AttemptId attempt, Bytes id, List<Integer> slots) {}
+
   /**
    * A vote, with its results, so that any later leader can repeat it.
    *

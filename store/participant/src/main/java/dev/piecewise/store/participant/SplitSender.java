@@ -1,5 +1,6 @@
 package dev.piecewise.store.participant;
 
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Ref;
@@ -338,6 +339,7 @@ final class SplitSender {
   /** Nothing may end the write part-way through this. */
   private void bequeath(Context context) {
     splitCheckpoint.drop();
+    writePipeline.commitHistory().store();
     partialVoteCollector.share();
     context.mark("gave slots up");
     // Slots that were given up earlier may have gone before the index was built.
@@ -396,11 +398,20 @@ final class SplitSender {
     }
   }
 
+  /** The history of undated ids stays for ever, so the child gets only its own. */
+  private Disk.Change forChild(Disk.Change change) {
+    if (change instanceof Disk.Put(Bytes row, ShardRow.CommittedParts history)) {
+      ShardRow.CommittedParts own = history.touching(slots);
+      return own.parts().isEmpty() ? new Disk.Delete(row) : new Disk.Put(row, own);
+    }
+    return withoutSharedVote(change);
+  }
+
   /**
    * When a split is repeated, there may be attempts with a part on each side already. A shard has
    * one vote on an attempt, so the child would take the parent's for the one that it has lost.
    */
-  private Disk.Change forChild(Disk.Change change) {
+  private Disk.Change withoutSharedVote(Disk.Change change) {
     List<Integer> parts =
         switch (change) {
           case Disk.Put(_, ShardRow.VoteRecord vote) -> vote.slots();

@@ -33,6 +33,7 @@ final class WritePipeline {
   private final Deque<Round> sent = new ArrayDeque<>();
   private final Deque<Answer> answers = new ArrayDeque<>();
   private final ChangeLog changeLog = new ChangeLog(this);
+  private final CommitHistory commitHistory = new CommitHistory(this);
   private final WriteBatch batch = new WriteBatch();
 
   /** What the next round will have. */
@@ -90,6 +91,10 @@ final class WritePipeline {
 
   ChangeLog changeLog() {
     return changeLog;
+  }
+
+  CommitHistory commitHistory() {
+    return commitHistory;
   }
 
   void put(Bytes row, ShardRow value) {
@@ -273,7 +278,7 @@ final class WritePipeline {
     long write = 0;
     long confirm = 0;
     if (hasUnsentChanges()) {
-
+      commitHistory.store();
       List<LogDependency> dependencies = batch.dependencies();
       changeLog.beforeWrite(dependencies, context);
       changes = batch.changes();

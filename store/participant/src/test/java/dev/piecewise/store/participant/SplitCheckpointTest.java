@@ -263,7 +263,8 @@ class SplitCheckpointTest {
             1_024, 8 << 10, 1 << 20, 4, Duration.ZERO, Duration.ofMillis(50)),
         Duration.ofSeconds(1),
         usual.retention(),
-        usual.upkeep());
+        usual.upkeep(),
+        usual.keepsHistory());
   }
 
   private static Map<Bytes, VersionedValue> opening() {

@@ -4,13 +4,21 @@ import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.ops.Slots;
+import dev.piecewise.store.server.node.AttemptEvidence;
+import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +70,62 @@ class UncertainOutcomeTest {
       assertThat(cluster.run("recover", "--list").succeeds().out())
           .contains("id " + LOST_ID, "UNKNOWN: in slots", "Shard 1 restarts from node 2");
     }
+  }
+
+  /** B242. The last payment is within shard 1, and a split then parts its key from its id. */
+  @Test
+  void halfATransferIsListedAfterItsVotesAreForgotten() throws Exception {
+    try (var cluster =
+            TestCluster.start(dir, 5, 2, "--no-balance", "--repair-after=3600", "--save-every=1");
+        Client client = cluster.connect(0)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,2").succeeds();
+      assertThat(insist(client, "TXN", "{b}whole", "ADD", "b", "100", "ADD", "{a}n", "1"))
+          .isEqualTo(COMMITTED);
+      cluster.awaitErasures();
+      cluster.awaitHealthy();
+      cluster.await(
+          "node 2 has the first payment", _ -> signsIn(cluster, 2, 1).contains(Kind.OUTCOME));
+      cluster.kill(2);
+      assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
+      String[] parted = {"TXN", "{a}parted", "ADD", "x", "-30"};
+      assertThat(insist(client, parted)).isEqualTo(COMMITTED);
+      cluster.run("split", 1, "--at", Slots.of(Bytes.of("x"))).succeeds();
+      cluster.run("move", 2, "--to", "0,1,3").succeeds();
+      cluster.await(
+          "no survivor has a vote in its table or log",
+          _ ->
+              Stream.of(0, 1)
+                  .flatMap(node -> Stream.of(signsIn(cluster, node, 0), signsIn(cluster, node, 2)))
+                  .noneMatch(it -> it.contains(Kind.YES)));
+      List.of(3, 4).forEach(cluster::kill);
+      cluster.start(2);
+
+      var report = cluster.run("recover", "--lost", "3,4", "--accept-data-loss", "--json");
+
+      assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
+          .containsExactlyInAnyOrder(KEPT_ID, LOST_ID, "{a}parted");
+      assertHalvesStay(client);
+      assertUncertain(insist(client, parted));
+      assertThat(insist(client, "GET", "x")).isEqualTo(new Reply.Bulk("-30"));
+    }
+  }
+
+  /** What {@code recover} would find in a replica. */
+  private static List<Kind> signsIn(TestCluster cluster, int node, int shard) {
+    var kinds = new ArrayList<Kind>();
+    try (Client operator = cluster.connectAsOperator(node)) {
+      for (String step : List.of("LOG %d 0 1 2000", "ROWS %d 0 " + AttemptEvidence.FROM_IDS)) {
+        Reply page =
+            operator.call(List.of(("PIECEWISE RECOVER " + step.formatted(shard)).split(" ")));
+        Json.readReply(((Reply.Bulk) page).text(), AttemptEvidence.class)
+            .signs()
+            .forEach(sign -> kinds.add(sign.kind()));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return kinds;
   }
 
   private static void assertHalvesStay(Client client) throws IOException {

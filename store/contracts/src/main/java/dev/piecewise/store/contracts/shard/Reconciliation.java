@@ -76,6 +76,12 @@ public final class Reconciliation {
     }
   }
 
+  /**
+   * From a replica's own node: the cluster's version now lets it keep the history by which a later
+   * loss is listed. A replica that starts after that finds it in its settings.
+   */
+  public record KeepHistory() implements Order {}
+
   /** To the reconciler. */
   public sealed interface Input {}
 

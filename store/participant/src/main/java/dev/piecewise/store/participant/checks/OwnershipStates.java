@@ -1,6 +1,7 @@
 package dev.piecewise.store.participant.checks;
 
 import dev.piecewise.checker.View;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.ops.TransactionIds;
@@ -69,6 +70,33 @@ record OwnershipStates(ShardMap founding) {
                 rowOf(table, ShardRow.KeyCount.class)
                     .orElseThrow()
                     .equals(new ShardRow.KeyCount(keysIn(table), undatedIdsIn(table))));
+  }
+
+  /** For ids whose parts all have keys on every side of the first shard's splits. */
+  boolean everySideKnowsEachId(View view) {
+    SlotRange lineage = founding.ranges().getFirst().slots();
+    List<TableModel> sides =
+        view.all(TableModel.class).stream()
+            .filter(table -> slotsOf(table).filter(it -> lineage.contains(it.first())).isPresent())
+            .toList();
+    return sides.stream()
+        .flatMap(this::ownRows)
+        .filter(row -> RowKeys.isId(row.key()))
+        .map(row -> RowKeys.keyIn(row.key()))
+        .allMatch(id -> sides.stream().allMatch(side -> idsOfPartsIn(side).anyMatch(id::equals)));
+  }
+
+  /** Those in its history, and those that it has yet to decide. */
+  private static Stream<Bytes> idsOfPartsIn(TableModel table) {
+    return table.committed().rows().stream()
+        .flatMap(
+            row ->
+                switch (row.value()) {
+                  case ShardRow.CommittedParts(var parts) ->
+                      parts.stream().map(ShardRow.CommittedPart::id);
+                  case ShardRow.Prepared held -> held.part().claim().stream().map(it -> it.id());
+                  default -> Stream.<Bytes>empty();
+                });
   }
 
   private long undatedIdsIn(TableModel table) {

@@ -84,7 +84,8 @@ public final class ParticipantPieces {
         participantSettings.copying(),
         participantSettings.forgettingPeriod(),
         Optional.of(new ParticipantSettings.Retention(ANY, GENERATIONS_KEPT, ANY)),
-        participantSettings.upkeep());
+        participantSettings.upkeep(),
+        participantSettings.keepsHistory());
   }
 
   /** The same settings, with timers of two steps, and thinning as soon as forgetting stalls. */
@@ -95,7 +96,8 @@ public final class ParticipantPieces {
         participantSettings.copying(),
         participantSettings.forgettingPeriod(),
         participantSettings.retention(),
-        Optional.of(new ParticipantSettings.Upkeep(ANY.dividedBy(2), 1)));
+        Optional.of(new ParticipantSettings.Upkeep(ANY.dividedBy(2), 1)),
+        participantSettings.keepsHistory());
   }
 
   /** A shard's participants, one on each of its nodes. They need a table of the shard's name. */

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 /** Tables go back in time, and what {@link Reconciliation} promises must hold all the same. */
 final class RecoveryChecks {
   private static final int COORDINATORS_NODE = 99;
+  private static final int FIRST_CHILD = 5;
   private static final Habits PERSISTENT = new Habits(2, false, true, Integer.MAX_VALUE);
   private static final Bounds BOUNDS = Bounds.standard().crashes(1).duplicates(4).mishaps(2);
 
@@ -40,7 +41,13 @@ final class RecoveryChecks {
 
   static List<Check> all() {
     return List.of(
-        orphans(), uncertainId(), afterSplits(), duringASplit(), lostTopology(), healthy());
+        orphans(),
+        uncertainId(),
+        afterSplits(),
+        duringASplit(),
+        lostTopology(),
+        healthy(),
+        upgraded());
   }
 
   private static Check orphans() {
@@ -98,7 +105,7 @@ final class RecoveryChecks {
   /** No table goes back, leaders are deposed, and the operator runs the command at any time. */
   private static Check healthy() {
     ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10, 11)));
-    return assemble("healthy", Loss.NEVER, map, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
+    return assemble("healthy", Loss.NEVER, false, map, ShardWorkloads.SPLIT_IDS, ShardWorkloads.CUT)
         .invariant("nothing is repaired or decided", RecoveryChecks::nothingIsRepaired)
         .invariant("what is forgotten is sealed everywhere", RecoveryChecks::sealsAreInPlace)
         .reaches("the command ends", view -> world(view).progress().done())
@@ -106,11 +113,26 @@ final class RecoveryChecks {
         .search(Search.deep(BOUNDS.mishaps(6), 200, 800));
   }
 
+  /** Each replica may be told to keep a history, at any time. */
+  private static Check upgraded() {
+    ShardMap map = ShardMap.even(List.of(List.of(0, 1), List.of(10)));
+    return assemble(
+            "upgraded", Loss.NEVER, true, map, ShardWorkloads.STRADDLING_IDS, ShardWorkloads.CUT)
+        .reaches(
+            "a child has a history",
+            view ->
+                world(view)
+                    .valuesOf(FIRST_CHILD, ShardRow.CommittedParts.class)
+                    .findAny()
+                    .isPresent())
+        .search(Search.deep(BOUNDS, 200, 400));
+  }
+
   private static Check recovering(
       String name, Loss loss, int shards, List<ShardWorkItem> errands, Integer... cuts) {
     ShardMap map =
         ShardMap.even(IntStream.range(0, shards).mapToObj(it -> List.of(10 * it)).toList());
-    return assemble(name, loss, map, errands, cuts)
+    return assemble(name, loss, false, map, errands, cuts)
         .patience(30_000)
         .finishes(
             "each slot has one owner, no key is locked, and every vote is forgotten",
@@ -118,10 +140,16 @@ final class RecoveryChecks {
   }
 
   private static Check assemble(
-      String name, Loss loss, ShardMap map, List<ShardWorkItem> errands, Integer... cuts) {
+      String name,
+      Loss loss,
+      boolean upgrades,
+      ShardMap map,
+      List<ShardWorkItem> errands,
+      Integer... cuts) {
     List<ShardMap.Owner> children =
         IntStream.range(0, cuts.length)
-            .mapToObj(it -> new ShardMap.Owner(5 + it, List.of(50 + it), ShardMap.FOUNDING))
+            .mapToObj(
+                it -> new ShardMap.Owner(FIRST_CHILD + it, List.of(50 + it), ShardMap.FOUNDING))
             .toList();
     List<ShardMap.Owner> shards = Stream.concat(map.owners().stream(), children.stream()).toList();
     var addresses = new ArrayList<Ref<?>>();
@@ -148,7 +176,8 @@ final class RecoveryChecks {
                         loss,
                         loss == Loss.WITH_A_LISTED_ID
                             ? List.of(ShardWorkloads.DATED_ID)
-                            : List.of()),
+                            : List.of(),
+                        upgrades),
                 addresses)
             .and(ShardPieces.anyCoordinator(COORDINATORS_NODE, map, errands, PERSISTENT));
     Integer[] nodes = shards.stream().flatMap(it -> it.nodes().stream()).toArray(Integer[]::new);

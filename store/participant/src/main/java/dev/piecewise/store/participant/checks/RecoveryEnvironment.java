@@ -75,6 +75,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
 
   private final SortedSet<Bytes> marked = new TreeSet<>();
 
+  /** The replicas whose nodes have yet to learn that the cluster's version has risen. */
+  private final List<Ref<Reconciliation.Order>> toUpgrade = new ArrayList<>();
+
   private ShardMap topology;
   private long epoch;
 
@@ -93,7 +96,8 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       List<ShardMap.Owner> children,
       List<Integer> cuts,
       Loss loss,
-      List<Bytes> listed) {
+      List<Bytes> listed,
+      boolean upgrades) {
     this.listed = new ArrayList<>(listed);
     this.founding = founding;
     this.children = children;
@@ -104,6 +108,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
       TableContents tableContents = opening.getOrDefault(shard.shard(), TableContents.EMPTY);
       tables.put(shard.shard(), new TableModel(shard.name(), shard.nodes(), tableContents));
       histories.put(shard.shard(), new ArrayList<>(List.of(TableContents.EMPTY)));
+      if (upgrades) {
+        shard.nodes().forEach(node -> toUpgrade.add(Reconciliation.at(node, shard.shard())));
+      }
     }
   }
 
@@ -213,6 +220,9 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     } else if (!plannedSplits.isEmpty() && !lost) {
       actions.may("begin a split", _ -> beginSplit(plannedSplits.removeFirst()));
     }
+    if (!toUpgrade.isEmpty()) {
+      actions.may("raise a node's version", this::upgrade);
+    }
     if (!lost && mayLoseData()) {
       actions.may("lose data", this::loseData);
     }
@@ -286,6 +296,11 @@ final class RecoveryEnvironment implements SharedModel<Object> {
     var order = new Reconciliation.MarkUncertain(List.of(id));
     Context operator = step.at(Reconciliation.RECONCILER.at(OPERATORS_NODE));
     owner.nodes().forEach(node -> operator.send(Reconciliation.at(node, owner.shard()), order));
+  }
+
+  private void upgrade(ModelContext step) {
+    Ref<Reconciliation.Order> replica = toUpgrade.remove(step.choose(toUpgrade.size()));
+    step.at(replica.as(Table.REPLICA)).send(replica, new Reconciliation.KeepHistory());
   }
 
   private void force(int shard, ModelContext step) {

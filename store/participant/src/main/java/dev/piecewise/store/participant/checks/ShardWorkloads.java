@@ -261,6 +261,12 @@ final class ShardWorkloads {
   /** Two shards: the first part has a key on either side of the cut. */
   static final List<ShardWorkItem> ONE_STRADDLER = List.of(split(0, HERE, ALSO_HERE, 2));
 
+  /** Two shards: each id's first part has a key on either side of the cut. One has no other. */
+  static final List<ShardWorkItem> STRADDLING_IDS =
+      List.of(
+          transact(0, 0, straddling(ID), Subtransaction.of(new Op.Add(THERE, 1))),
+          transact(0, 1, straddling(DATED_ID)));
+
   /** A read of the parent's key waits for one credit, and holds back a vote that the child gets. */
   static final List<ShardWorkItem> HELD_STRADDLER =
       List.of(
@@ -472,6 +478,14 @@ final class ShardWorkloads {
         new Subtransaction.IdClaim(
             DATED_ID, new RecordedOutcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
     return new Subtransaction(Optional.of(idClaim), List.of());
+  }
+
+  private static Subtransaction straddling(Bytes id) {
+    var outcome =
+        new RecordedOutcome(Bytes.EMPTY, TransactionIds.deadlineOf(id), RecordedOutcome.COMMITTED);
+    return new Subtransaction(
+        Optional.of(new Subtransaction.IdClaim(id, outcome)),
+        List.of(new Op.Add(HERE, 1), new Op.Add(ALSO_HERE, 1)));
   }
 
   private static Subtransaction withReceipt(String readElsewhere) {

@@ -55,6 +55,7 @@ final class SplitChecks {
         calledOff(),
         busy(),
         resumed(),
+        history(),
         refinement("ids", ShardWorkloads.SPLIT_IDS).reachesMark("forgot votes"),
         refinement("surveys", ShardWorkloads.SPLIT_SURVEYS),
         refinement("ranges", ShardWorkloads.RANGES).reachesMark("ended a page within a range"),
@@ -201,6 +202,20 @@ final class SplitChecks {
         .search(
             Search.deep(bounds, 200, 600)
                 .from("a row changes behind a bookmark", ShardStates::aRowIsMarked, toMark, 4));
+  }
+
+  /** Whichever side goes back later, the other can name the ids that have written on both. */
+  private static Check history() {
+    ShardScenario scenario =
+        ShardScenario.of(ROOMY.keepingHistory(true), 2, 1)
+            .splitting(INSISTS, 1, ShardWorkloads.CUT);
+    return scenario
+        .allReal("participant.split.history", ShardWorkloads.STRADDLING_IDS, ERRATIC)
+        .invariant(
+            "each side knows the ids that wrote there",
+            new OwnershipStates(scenario.map())::everySideKnowsEachId)
+        .reachesMark(ACROSS, "finished a split")
+        .search(Search.deep(BREEZY, 400, 300));
   }
 
   private static Check refinement(String name, List<ShardWorkItem> errands) {

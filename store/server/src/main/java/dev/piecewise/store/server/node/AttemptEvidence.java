@@ -28,14 +28,15 @@ public record AttemptEvidence(
     NO,
     /** The attempt holds keys on the shard, or did. */
     KEYS,
-    /** The attempt has committed, and its id is on the shard. */
+    /** The attempt has committed, and the shard has its id or its history. */
     OUTCOME
   }
 
   /**
    * One row.
    *
-   * @param slots those of all the attempt's parts. A refusal has none
+   * @param slots one for each of the attempt's parts; in a history, the id's and all of one part's.
+   *     A refusal has none
    * @param id the client's, or null if the row does not have it
    * @param idHex the same in hexadecimal, since an id need not be text
    */

@@ -5,6 +5,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.ops.Op;
+import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Subtransaction;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Reads one page of {@link AttemptEvidence} from the disks of a replica, which need not have a
@@ -61,8 +63,13 @@ final class AttemptEvidenceReader {
       if (rows.isEmpty()) {
         return page(null);
       }
-      rows.forEach(row -> read(row.key(), row.value()));
-      next = rows.getLast().key().concat(Bytes.of("\0"));
+      for (Disk.Row row : rows) {
+        read(row.key(), row.value());
+        next = row.key().concat(Bytes.of("\0"));
+        if (signs.size() >= MOST_SIGNS) {
+          break;
+        }
+      }
     } while (hasRoom());
     return page(HexFormat.of().formatHex(next.unwrap()));
   }
@@ -113,8 +120,15 @@ final class AttemptEvidenceReader {
               subtransaction.ops().stream().map(Op::key).distinct().map(Bytes::utf8).toList());
       case ShardRow.OutcomeRecord(_, _, var attempt, var slots, _) when attempt.isPresent() ->
           note(attempt.get(), Kind.OUTCOME, slots, Optional.of(RowKeys.keyIn(row)), List.of());
+      case ShardRow.CommittedParts(var parts) -> parts.forEach(this::note);
       default -> {}
     }
+  }
+
+  private void note(ShardRow.CommittedPart part) {
+    List<Integer> slots =
+        Stream.concat(Stream.of(Slots.of(part.id())), part.slots().stream()).distinct().toList();
+    note(part.attempt(), Kind.OUTCOME, slots, Optional.of(part.id()), List.of());
   }
 
   private void note(

@@ -14,6 +14,7 @@ import dev.piecewise.store.contracts.placement.Placement;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.placement.WitnessRecord;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.RecoveryPointCheck;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.store.ShardMap;
@@ -44,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -59,6 +61,9 @@ public final class NodeWiring {
   private static final String SPLITTER = "splitter";
   private static final Duration WEIGHING_PERIOD = Duration.ofSeconds(2);
 
+  /** The first version of the cluster in which shards keep a history of their commits. */
+  private static final int HISTORY_VERSION = 2;
+
   private static Codec codec;
 
   private final ClusterConfig config;
@@ -67,6 +72,7 @@ public final class NodeWiring {
   private final String witness;
   private final RestartRules restartRules;
   private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory());
+  private volatile boolean keepsHistory;
 
   /** Takes the witness that the node's folder names, which counts until a topology does. */
   NodeWiring(ClusterConfig config, int node, String witness) {
@@ -130,6 +136,14 @@ public final class NodeWiring {
     }
   }
 
+  /** A participant that the message misses has yet to be made, and so reads the field. */
+  void onVersion(int active, Consumer<Reconciliation.Order> toAllParticipants) {
+    if (active >= HISTORY_VERSION) {
+      keepsHistory = true;
+      toAllParticipants.accept(new Reconciliation.KeepHistory());
+    }
+  }
+
   List<MachineBinding> bindings(
       ConfigSource configSource,
       AddressBook.Listener membership,
@@ -159,7 +173,11 @@ public final class NodeWiring {
                         TableReplica.UNSAVED, memory.unsaved, TableReplica.CHUNKS, memory.chunks))
                 .storing(StorageKind.ROCKS_DB)
                 .placedByName(),
-            MachineBinding.of(Participant.blueprint(map, participant, RecoveryPointFetcher.NAME))
+            MachineBinding.of(
+                    Participant.blueprint(
+                        map,
+                        () -> participant.keepingHistory(keepsHistory),
+                        RecoveryPointFetcher.NAME))
                 .drawingOn(
                     Map.of(
                         Participant.MEMORY,

@@ -17,6 +17,7 @@ import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.ReplicaLifecycle;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.store.Store;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.placement.DirectoryProtocol;
@@ -301,6 +302,8 @@ public final class StoreNode implements AutoCloseable {
     } catch (IOException failure) {
       throw cannotUse(folder, failure);
     }
+    version.announceTo(
+        number -> nodeWiring.onVersion(number, it -> node.sendToAll(Reconciliation.SHARD, it)));
     node.start(nodeWiring.machines());
     version.announceTo(
         number ->

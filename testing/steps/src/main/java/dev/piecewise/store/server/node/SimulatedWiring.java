@@ -6,6 +6,7 @@ import dev.piecewise.runtime.codec.Codec;
 import dev.piecewise.store.contracts.placement.Topology;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.contracts.store.Store;
+import dev.piecewise.store.server.version.Release;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class SimulatedWiring implements AddressBook.Listener {
   public SimulatedWiring(ClusterConfig config, int node) {
     this.wiring = new NodeWiring(config, node, Witness.NONE);
     this.node = node;
+    wiring.onVersion(Release.THIS.newest(), _ -> {});
   }
 
   public static Codec codec() {
