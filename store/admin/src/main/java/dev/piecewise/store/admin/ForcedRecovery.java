@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import java.util.ArrayList;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
@@ -251,8 +252,7 @@ final class ForcedRecovery {
     }
     if (generation.witnessToName().isPresent()) {
       if (mayGiveUp()) {
-        String witness = generation.witnessToName().get();
-        declare("WITNESS", generation.isCopy() ? List.of(witness, "FORGET") : List.of(witness));
+        nameWitness(generation.witnessToName().get());
       }
       return Optional.of("the directory to take its new witness");
     }
@@ -393,6 +393,18 @@ final class ForcedRecovery {
             "node " + node + " has begun to speak again, so it is not lost. See status.");
       }
     }
+  }
+
+  /** The survivors may have no lease until then. Nodes of the first release ask for none. */
+  private void nameWitness(String witness) throws InterruptedException {
+    var words = new ArrayList<>(List.of(witness));
+    if (generation.isCopy()) {
+      words.add("FORGET");
+    }
+    if (!survivors.ids().stream().allMatch(survivors::runsFirstRelease)) {
+      words.add("RECOVERING");
+    }
+    declare("WITNESS", words);
   }
 
   /** Returns whether the directory has taken the declaration. */

@@ -23,9 +23,6 @@ final class StoredReport {
   private static final int COPIES = 3;
   private static final int PAGE_BYTES = 256 << 10;
 
-  /** A release that does not run this version has no reports, and refuses the question. */
-  private static final int FIRST_VERSION = 2;
-
   /** Ends each line's JSON, which never contains it. */
   private static final String END = "\0";
 
@@ -88,7 +85,8 @@ final class StoredReport {
   static List<Run> readAll(Survivors survivors) {
     var pages = new TreeMap<String, String>();
     for (int node : survivors.ids()) {
-      if (survivors.cluster().versions().get(node).release().newest() < FIRST_VERSION) {
+      // That one has no reports, and refuses the question.
+      if (survivors.runsFirstRelease(node)) {
         continue;
       }
       for (Page page = after("", node, survivors);

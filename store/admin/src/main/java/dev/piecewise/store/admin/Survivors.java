@@ -13,6 +13,10 @@ record Survivors(ClusterSnapshot cluster, ClusterSecret secret) {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
   /** In order. */
+  boolean runsFirstRelease(int node) {
+    return cluster.versions().get(node).release().newest() == 1;
+  }
+
   List<Integer> ids() {
     return List.copyOf(cluster.reports().keySet());
   }

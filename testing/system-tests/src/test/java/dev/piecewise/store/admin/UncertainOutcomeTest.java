@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.client.Client;
@@ -31,6 +32,7 @@ class UncertainOutcomeTest {
   private static final String LOST_ID = "{a}lost";
 
   @TempDir Path dir;
+  @TempDir Path copies;
 
   @Test
   void halfATransferIsNeitherCommittedNorAppliedAgain() throws Exception {
@@ -86,19 +88,25 @@ class UncertainOutcomeTest {
       cluster.awaitHealthy();
       cluster.await(
           "node 2 has the first payment", _ -> signsIn(cluster, 2, 1).contains(Kind.OUTCOME));
-      cluster.kill(2);
+      cluster.terminate(2);
+      cluster.await("it has stopped", _ -> !cluster.runs(2));
+      DurabilityTest.copy(cluster.data(2), copies.resolve("old"));
+      cluster.start(2);
+      cluster.awaitHealthy();
       assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
       String[] parted = {"TXN", "{a}parted", "ADD", "x", "-30"};
       assertThat(insist(client, parted)).isEqualTo(COMMITTED);
-      cluster.run("split", 1, "--at", Slots.of(Bytes.of("x"))).succeeds();
-      cluster.run("move", 2, "--to", "0,1,3").succeeds();
+      cluster.run("split", 1, "--at", Slots.of(Bytes.of("x")), "--timeout=1m").succeeds();
+      cluster.run("move", 2, "--to", "0,1,3", "--timeout=1m").succeeds();
       cluster.await(
           "no survivor has a vote in its table or log",
           _ ->
               Stream.of(0, 1)
                   .flatMap(node -> Stream.of(signsIn(cluster, node, 0), signsIn(cluster, node, 2)))
                   .noneMatch(it -> it.contains(Kind.YES)));
-      List.of(3, 4).forEach(cluster::kill);
+      List.of(2, 3, 4).forEach(cluster::kill);
+      Files.move(cluster.data(2), copies.resolve("latest"));
+      Files.move(copies.resolve("old"), cluster.data(2));
       cluster.start(2);
 
       var report = cluster.run("recover", "--lost", "3,4", "--accept-data-loss", "--json");
