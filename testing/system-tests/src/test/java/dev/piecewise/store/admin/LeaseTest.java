@@ -6,11 +6,11 @@ import static dev.piecewise.store.admin.Scenes.set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piecewise.store.contracts.placement.Witness;
-import dev.piecewise.store.client.Client;
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Client;
 import dev.piecewise.store.contracts.placement.DiskMark;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.generation.PeerStarts;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package dev.piecewise.store.admin;
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
+import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.client.Client;
@@ -96,17 +96,18 @@ class UncertainOutcomeTest {
       assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
       String[] parted = {"TXN", "{a}parted", "ADD", "x", "-30"};
       assertThat(insist(client, parted)).isEqualTo(COMMITTED);
-      cluster.run("split", 1, "--at", Slots.of(Bytes.of("x")), "--timeout=1m").succeeds();
-      cluster.run("move", 2, "--to", "0,1,3", "--timeout=1m").succeeds();
-      cluster.await(
-          "no survivor has a vote in its table or log",
-          _ ->
-              Stream.of(0, 1)
-                  .flatMap(node -> Stream.of(signsIn(cluster, node, 0), signsIn(cluster, node, 2)))
-                  .noneMatch(it -> it.contains(Kind.YES)));
+      int child =
+          cluster
+              .run("split", 1, "--at", Slots.of(Bytes.of("x")), "--timeout=1m", "--json")
+              .succeeds()
+              .json()
+              .get("child")
+              .asInt();
+      cluster.run("move", child, "--to", "0,1,3", "--timeout=1m").succeeds();
+      awaitNoVotes(cluster, 0, "{b}later");
+      awaitNoVotes(cluster, child, "{x}later");
       List.of(2, 3, 4).forEach(cluster::kill);
-      Files.move(cluster.data(2), copies.resolve("latest"));
-      Files.move(copies.resolve("old"), cluster.data(2));
+      Snapshot.putBack(copies.resolve("old"), cluster.data(2));
       cluster.start(2);
 
       var report = cluster.run("recover", "--lost", "3,4", "--accept-data-loss", "--json");
@@ -117,6 +118,21 @@ class UncertainOutcomeTest {
       assertUncertain(insist(client, parted));
       assertThat(insist(client, "GET", "x")).isEqualTo(new Reply.Bulk("-30"));
     }
+  }
+
+  /** A log is trimmed only as it grows, so this keeps writing a key of the shard. */
+  private static void awaitNoVotes(TestCluster cluster, int shard, String key) {
+    cluster.await(
+        "no survivor has a vote in the table or log of shard " + shard,
+        _ -> {
+          try {
+            Scenes.set(cluster, 0, key, "1");
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+          return Stream.of(0, 1)
+              .noneMatch(node -> signsIn(cluster, node, shard).contains(Kind.YES));
+        });
   }
 
   /** What {@code recover} would find in a replica. */

@@ -35,7 +35,8 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
   }
 
   /**
-   * Takes the words of {@code PIECEWISE CHANGE}, from the id on. With the last word {@code RECOVERING}, a recovery says that it has begun a generation on this node.
+   * Takes the words of {@code PIECEWISE CHANGE}, from the id on. With the last word {@code
+   * RECOVERING}, a recovery says that it has begun a generation on this node.
    *
    * @throws IllegalArgumentException if they name no change
    */
@@ -48,9 +49,11 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
     ClusterConfig.require(waiting.size() < MOST_WAITING, "too many changes are waiting");
     long id = Long.parseLong(words.getFirst());
     TopologyChange topologyChange = parse(words.get(1), words.subList(2, words.size()));
-    Optional<ChangeReport> objection = recovering ? Optional.empty() : guard.objectionTo(id, topologyChange);
+    Optional<ChangeReport> objection =
+        recovering ? Optional.empty() : guard.objectionTo(id, topologyChange);
     if (objection.isPresent()) {
-      return new CompletableFuture<ChangeReport>().completeOnTimeout(objection.get(), WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      return new CompletableFuture<ChangeReport>()
+          .completeOnTimeout(objection.get(), WAIT.toMillis(), TimeUnit.MILLISECONDS);
     }
     return submit(id, topologyChange)
         .thenApply(outcome -> outcome.map(ChangeReport::of).orElse(ChangeReport.PENDING));

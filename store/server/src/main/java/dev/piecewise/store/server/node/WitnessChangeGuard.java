@@ -27,7 +27,9 @@ final class WitnessChangeGuard {
     this.generations = generations;
   }
 
-  /** A node that has just started or woken may be about to get a lease, so it refuses only later. */
+  /**
+   * A node that has just started or woken may be about to get a lease, so it refuses only later.
+   */
   synchronized Optional<ChangeReport> objectionTo(long request, TopologyChange change) {
     if (!(change instanceof TopologyChange.SetWitness(String location, _))
         || location.equals(generations.poller().location())
