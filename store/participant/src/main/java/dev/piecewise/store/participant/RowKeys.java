@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * j sequence       LoggedChanges
  * m name           Key count, Ownership record, CopyProgress, Final chunk, Inheritance and LatestMove: the shard's own
  * s name           Watermarks, Generation, LastLoss, ChangeLogHead, and the progress of upkeep
- * t deadline attempt  CommittedParts
+ * t deadline first CommittedParts (a child inherits those of its slots)
  * u seat           Undecided
  * v stamp attempt  Cast or Abridged
  * x row            Changed
@@ -103,7 +103,7 @@ public final class RowKeys {
 
   /**
    * All that a child needs with some slots, in order. It gets every vote and undecided attempt:
-   * those of other slots do it no harm, and are soon gone. It also gets its {@link CommitHistory}.
+   * those of other slots do it no harm, and are soon gone.
    */
   static List<Range> inheritedWith(SlotRange slots) {
     var ranges = new ArrayList<>(ownedWith(slots));
