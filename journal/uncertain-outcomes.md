@@ -40,7 +40,9 @@ The first cure left three holes. In each, something that destroys the evidence c
 **A wrong guess: that the orphan names its id.** The new invariant failed on its first run. A holder whose vote had no id was aborted while another shard, which had yet to learn that it held an orphan, still had the claim.
 So the search for an outcome now also returns the id of a part that is held, and seals the attempt against a late one.
 
-## What no cure can reach
+## What no cure seemed to reach
+
+Both were [cured later](bug-242-lost-list.md), for the transactions that a cluster runs at version 2.
 
 - **No surviving byte has the id.** Its shard lost the record, and the others have forgotten their votes and that part of their logs, or cast them under d98a959a. A resend is then the same bytes as a new transaction
   with a new id, and meets the same state, so both run or neither does. To run neither is to refuse those slots' ids for ever. To keep every id on every shard that it touches would double the rows of each transfer, for an unsafe recovery only.
