@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -35,7 +37,7 @@ public final class NodeVersion {
   private final AtomicInteger active = new AtomicInteger();
   private volatile int stored;
   private final Object announcing = new Object();
-  private IntConsumer listener = _ -> {};
+  private final List<IntConsumer> listeners = new ArrayList<>();
   private volatile Supplier<CompletableFuture<Void>> reviewPeers =
       () -> CompletableFuture.completedFuture(null);
 
@@ -83,10 +85,10 @@ public final class NodeVersion {
   }
 
   /** Tells the {@link #active} version now, and whenever it rises. The listener must not block. */
-  public void announceTo(IntConsumer sole) {
+  public void announceTo(IntConsumer listener) {
     synchronized (announcing) {
-      listener = sole;
-      sole.accept(active());
+      listeners.add(listener);
+      listener.accept(active());
     }
   }
 
@@ -139,7 +141,8 @@ public final class NodeVersion {
 
   private void activate(int version) {
     synchronized (announcing) {
-      listener.accept(active.accumulateAndGet(version, Math::max));
+      int now = active.accumulateAndGet(version, Math::max);
+      listeners.forEach(listener -> listener.accept(now));
     }
   }
 }
