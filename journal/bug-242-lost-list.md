@@ -1,6 +1,6 @@
 # B242: what `recover` gave up could not be listed again, and some of it is never listed
 
-**Found by** an independent test of the witness. This fixes the first half. The second is open.
+**Found by** an independent test of the witness. Both halves are fixed for transactions with an id. What stays open is [at the end](#what-stays-open).
 
 ## The list of an interrupted run
 
@@ -20,19 +20,41 @@
 
 **Test.** `UncertainOutcomeTest` lists the transactions again after a restart of all nodes.
 
-## Transactions that leave no trace
+## Transactions that left no trace
 
-A transaction whose votes the other shards have forgotten stays half applied and unlisted. If its id was on the shard that went back, a resend runs it again.
+**How it showed.** A transfer's votes were forgotten, and `recover` took its id's shard back to before it. It stayed half applied and unlisted, and a resend debited the payer again.
+A transaction within one shard did the same once a split had parted its keys from its id. If the keys' side was lost, its id still said `COMMITTED`.
 
-**No `recover` can list it from what shards store today.** Take two runs. In the first, a transfer `t` takes 30 from `b` and gives it to `a`, whose shard also has the id. In the second, a `MULTI` takes 30 from `b` and only reads `a`. The votes are forgotten, the logs trimmed, and `a`'s shard goes back to a copy from before. Every surviving byte is now the same, but only the first run has half a transfer.
-A client then sends `t`, as a resend in the first run and for the first time in the second. So whatever runs it in the second pays twice in the first. That holds for every transaction that 305d4910 or this release has committed.
+**Cause.** The surviving shard kept nothing of it. The copy that the other goes back to may be of any age, so something must stay for as long as the id does.
 
-**For later transactions a fix is possible, and has not been built.** The copy may be of any age, so the two runs differ only if `b`'s shard keeps something of `t` for as long as any copy may come back.
+**Fix.** At version 2, each committed part that writes outside its id's slot leaves its attempt, its id and its own slots in the shard's `CommitHistory`. `recover` reads those as it reads outcomes.
 
-| Option | What it gives | What it costs |
-|---|---|---|
-| Every part of every transaction across shards leaves a row for ever | The whole list | Disks that grow without limit, even with dated ids |
-| Each other part stores the id, its attempt and its slots, among the ids of its own slot, for as long as the id is kept | No resend runs again. A `MULTI`, or a dated id past its retention, stays unlisted | Twice the rows for each transfer's id, and a version of the cluster. The sweep, splits and `Losses` would take such rows almost as they are. Backups, the count of ids, the shard's model and `conform` must tell them from outcomes. **This is the one to try** |
-| The shard answers `-UNCERTAIN` to each unknown dated id that may be from before the loss | The same for dated ids only | A deadline may lie a retention time ahead, so every new dated id in those slots is spent for an hour, which is all that the Java client makes |
-| The same for undated ids | No resend runs again | Those slots take no undated id ever again |
-| No vote is forgotten while a replica lacks it | The list, if the survivor only lagged | Nothing for old copies, and one dead node fills the disks (B40) |
+| Option | Verdict |
+|---|---|
+| A row among the ids of the part's slot | The first plan. Backups, the count of ids, the sweep, the model and `conform` would each have to tell it from an outcome. And a split takes it to one side only, so to be exact it needs a row for each slot |
+| **One row for each write, in a range of its own** | Chosen. No request reads it, so none of those changes. It lies among the rows that a child inherits, and the parent passes on only the child's records. Rows are ordered by deadline, so one range deletion in each sweep forgets them |
+| Each record has the slots of all parts | That grows with the square of a transaction's width, and is not needed |
+| `-UNCERTAIN` for each unknown id that may be from before the loss | Those slots would take no dated id for an hour, and no undated one ever again |
+| No vote is forgotten while a replica lacks it | Nothing for old copies, and one dead node fills the disks (B40) |
+
+**Why a part's own slots are enough.** Say that a transaction survives in some slot and is lost in another. If its id is lost, the survivor's record names the id, and so its slot.
+If the id survives, its outcome names one slot of each part. Either that slot of the damaged part is lost too, or its owner has the record with all of the part's slots.
+
+**Two traps.** A write's records are gathered until it is sent, so a split's final chunk must store them first. And a damaged shard that still serves can commit between `recover`'s two readings of it, so its own records never count against it.
+
+**It errs towards doubt.** If a parent goes back to before a split and the child is lost, the child counts as empty though it then gets the parent's rows. Older ids that wrote in its slots are marked, as those across shards already were.
+
+**Cost.** COST
+A parent keeps the records of the slots that it has given away. `recover` reads the whole history.
+
+**Tests.** `UncertainOutcomeTest.halfATransferIsListedAfterItsVotesAreForgotten`, `CommitHistoryTest`, `participant.split.history` and `participant.recovery.upgraded`.
+
+## What stays open
+
+**A transaction that has left no record cannot be listed.** Take two runs. In the first, `t` takes 30 from `b` and gives it to `a`. In the second, a `MULTI` takes 30 from `b` and only reads `a`.
+The votes are forgotten, the logs trimmed, and `a`'s shard goes back to a copy from before. Every surviving byte is now the same, but only the first run has half a transfer.
+If `t` had an id on `a`'s shard, whatever runs it for the first time in the second run pays twice in the first.
+
+- For what was committed at version 1, no fix is possible.
+- A transaction without an id, or with a dated id past its retention, would need a record for ever. Every `MSET` of the same two keys would then grow the disk without limit. No resend is promised for these, and `UNKNOWN` names their slots. `recover-leaves-half-unlisted.py` shows it.
+- A restored cluster has no history from before ([B389](bug-389-a-restore-has-no-history.md)), and half a copy may lack it ([B388](bug-388-half-a-copy-has-half-a-transfer.md)).

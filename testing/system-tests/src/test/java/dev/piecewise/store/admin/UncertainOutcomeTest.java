@@ -84,10 +84,9 @@ class UncertainOutcomeTest {
       cluster.run("move", 1, "--to", "3,4,2").succeeds();
       assertThat(insist(client, "TXN", "{b}whole", "ADD", "b", "100", "ADD", "{a}n", "1"))
           .isEqualTo(COMMITTED);
+      cluster.await("node 2 has the first payment", _ -> !signsIn(cluster, 2, 1).isEmpty());
       cluster.awaitErasures();
       cluster.awaitHealthy();
-      cluster.await(
-          "node 2 has the first payment", _ -> signsIn(cluster, 2, 1).contains(Kind.OUTCOME));
       cluster.terminate(2);
       cluster.await("it has stopped", _ -> !cluster.runs(2));
       DurabilityTest.copy(cluster.data(2), copies.resolve("old"));
