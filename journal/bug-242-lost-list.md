@@ -44,7 +44,16 @@ If the id survives, its outcome names one slot of each part. Either that slot of
 
 **It errs towards doubt.** If a parent goes back to before a split and the child is lost, the child counts as empty though it then gets the parent's rows. Older ids that wrote in its slots are marked, as those across shards already were.
 
-**Cost.** COST
+**Cost.** For one transfer of the ledger, on all replicas together (`./piecewise steps --accounts 100000`):
+
+| | Without | With |
+|---|---|---|
+| Changes to table rows | 43.95 | 47.42 |
+| Bytes between nodes | 4,220 | 4,568 |
+| Bytes given to the stores, before compression | 3,891 | 4,414 |
+| CPU µs on the machines' thread, taking turns | 243 | 257 |
+
+There are no more messages or syncs. The times are from one run on a busy machine. Window by window, the history costs 2%, with quartiles of -5% and 13%. RocksDB's merges were not measured.
 A parent keeps the records of the slots that it has given away. `recover` reads the whole history.
 
 **Tests.** `UncertainOutcomeTest.halfATransferIsListedAfterItsVotesAreForgotten`, `CommitHistoryTest`, `participant.split.history` and `participant.recovery.upgraded`.
