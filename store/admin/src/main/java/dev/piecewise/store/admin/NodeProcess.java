@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -22,17 +23,11 @@ import java.util.stream.Stream;
 record NodeProcess(ClusterFolder folder, int id) {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  /**
-   * For nodes that are many more than the machine's processors. Each takes memory only as it needs
-   * it, and does without the optimizing compiler, whose work they would all repeat.
-   */
+  /** Nodes that are many more than the machine's processors take memory only as they need it. */
   private static final List<String> CROWDED_OPTIONS =
-      List.of(
-          "-Xms64m",
-          "-Xmn32m",
-          "-XX:-AlwaysPreTouch",
-          "-XX:-UseTransparentHugePages",
-          "-XX:TieredStopAtLevel=1");
+      List.of("-Xms64m", "-Xmn32m", "-XX:-AlwaysPreTouch", "-XX:-UseTransparentHugePages");
+
+  private static final String AFFINITY = "Cpus_allowed:";
 
   /** The process, if it runs. Ids are reused, so it must also be working on this node's folder. */
   Optional<ProcessHandle> find() {
@@ -118,6 +113,28 @@ record NodeProcess(ClusterFolder folder, int id) {
     return nodes > Math.max(32, 2 * Runtime.getRuntime().availableProcessors());
   }
 
+  /**
+   * Nodes that outnumber the cores do without the optimizing compiler. Each would repeat its work,
+   * and run slow profiling code meanwhile, for so long that requests miss their deadlines (B416).
+   */
+  private static List<String> compilerOptions(int nodes, int cores) {
+    return nodes > cores ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+  }
+
+  /** The cores that a child may run on. This JVM may have been told that it has more. */
+  private static int cores() {
+    int processors = Runtime.getRuntime().availableProcessors();
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status")).stream()
+          .filter(line -> line.startsWith(AFFINITY))
+          .map(line -> line.substring(AFFINITY.length()).strip().replace(",", ""))
+          .mapToInt(mask -> new BigInteger(mask, 16).bitCount())
+          .reduce(processors, Math::min);
+    } catch (IOException _) {
+      return processors;
+    }
+  }
+
   /** Each JVM sizes its pools by the processors it sees. */
   private static int processorsForEachOf(int nodes) {
     return Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodes), 2, 8);
@@ -136,6 +153,7 @@ record NodeProcess(ClusterFolder folder, int id) {
     command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
     command.addAll(heap.options());
     command.addAll(areCrowded(nodes) ? CROWDED_OPTIONS : List.of());
+    command.addAll(compilerOptions(nodes, cores()));
     command.addAll(givenOptions());
     command.addAll(List.of(NodeMain.class.getName(), "node", "--id", Integer.toString(id)));
     command.addAll(List.of("--data", folder.data(id).toString()));

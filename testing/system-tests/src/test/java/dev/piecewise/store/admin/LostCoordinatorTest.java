@@ -69,38 +69,15 @@ class LostCoordinatorTest {
 
   /** Returns with one round of writes acknowledged, and the others under way. */
   private static void beginWrites(Client coordinator) throws IOException {
-    commitFirstRound(coordinator);
-    for (int round = 1; round < ROUNDS; round++) {
+    for (int round = 0; round < ROUNDS; round++) {
       for (int group = 0; group < GROUPS; group++) {
         coordinator.send(write(group, "round-" + round));
       }
+      for (int group = 0; round == 0 && group < GROUPS; group++) {
+        assertThat(coordinator.receive()).isEqualTo(COMMITTED);
+      }
     }
     coordinator.receive();
-  }
-
-  /** A write may run out of time on a cold cluster, but not fail sooner, nor for over 5 s. */
-  private static void commitFirstRound(Client coordinator) throws IOException {
-    long startNanos = System.nanoTime();
-    List<Integer> groups = IntStream.range(0, GROUPS).boxed().toList();
-    while (!groups.isEmpty()) {
-      long sentNanos = System.nanoTime();
-      for (int group : groups) {
-        coordinator.send(write(group, "round-0"));
-      }
-      var unsettled = new ArrayList<Integer>();
-      for (int group : groups) {
-        Reply reply = coordinator.receive();
-        long nowNanos = System.nanoTime();
-        if (reply.asksAgain()
-            && nowNanos - sentNanos >= 1_400_000_000L
-            && nowNanos - startNanos < 5_000_000_000L) {
-          unsettled.add(group);
-        } else {
-          assertThat(reply).isEqualTo(COMMITTED);
-        }
-      }
-      groups = unsettled;
-    }
   }
 
   private static List<String> keys(int group) {
