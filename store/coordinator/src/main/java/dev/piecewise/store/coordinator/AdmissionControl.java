@@ -387,9 +387,16 @@ final class AdmissionControl {
       if (isAway(window)) {
         window.removeOldestIf(OpenRequest::isBatch, refusing(BATCH_REFUSED, context));
       }
+      window.giveAHeavyTurnTo(open -> isSmallAndUrgent(open, context));
     }
     toRecheck.addAll(congested);
     seeksOldest = transactions.ticksSinceServed() > settings.resendTicks();
+  }
+
+  /** Half of its time has gone. A crowd of heavy requests would take the rest (B417). */
+  private boolean isSmallAndUrgent(OpenRequest open, Context context) {
+    return open.weight == 1
+        && open.deadline.hasPassedBy(-settings.millisOf(settings.patienceTicks()) / 2, context);
   }
 
   /** One that began with no time left would only take the place of one that has some. */

@@ -143,6 +143,14 @@ final class AdmissionWindow {
     return false;
   }
 
+  /** The same if the turn is a heavy request's. Each yields only once, so that none starves. */
+  void giveAHeavyTurnTo(Predicate<OpenRequest> condition) {
+    OpenRequest next = isEmpty() ? null : waiting.firstEntry().getValue().getFirst();
+    if (next != null && next.isHeavy() && !next.hasYielded) {
+      next.hasYielded = giveTurnTo(condition);
+    }
+  }
+
   OpenRequest next() {
     Map.Entry<Ref<?>, Deque<OpenRequest>> first = waiting.firstEntry();
     OpenRequest open = first.getValue().removeFirst();

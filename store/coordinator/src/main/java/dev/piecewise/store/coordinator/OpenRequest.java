@@ -14,6 +14,9 @@ final class OpenRequest {
   private static final int OPS_IN_A_UNIT = 4;
   private static final int BYTES_IN_A_UNIT = 4 << 10;
 
+  /** That of about 30 keys, or 30 KiB. */
+  private static final int HEAVY_WEIGHT = 8;
+
   /** What a request, and each of its operations, takes beyond its keys and values. */
   private static final int OVERHEAD_BYTES = 128;
 
@@ -58,6 +61,9 @@ final class OpenRequest {
 
   boolean hasHadAVote;
 
+  /** Whether it has let a small request have its turn. */
+  boolean hasYielded;
+
   /** Whether its keys are among the {@link StalledKeys}. */
   boolean hasStalled;
 
@@ -95,6 +101,10 @@ final class OpenRequest {
 
   boolean isReadOfOneKey() {
     return kind == Kind.READ_OF_ONE_KEY;
+  }
+
+  boolean isHeavy() {
+    return weight >= HEAVY_WEIGHT;
   }
 
   boolean hasId() {

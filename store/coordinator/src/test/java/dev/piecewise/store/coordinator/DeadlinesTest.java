@@ -164,7 +164,9 @@ class DeadlinesTest {
 
     serveForTenths(7);
     assertThat(rig.answers).as("with the write behind the crowd").hasSize(REQUESTS + 1);
-    // That one's time is up too. Its client sends it again.
+    assertThat(rig.replies)
+        .as("that write has passed the crowd")
+        .anyMatch(reply -> reply.tag() == 0 && reply.answer() instanceof CommandResult.Committed);
     rig.ask(WRITE);
     serveForTenths(15);
     assertThat(rig.answers)
