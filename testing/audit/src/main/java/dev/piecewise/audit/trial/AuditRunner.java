@@ -45,6 +45,7 @@ public final class AuditRunner {
   /** So that no fault passes over a cluster that is doing nothing. */
   private static final int COMMITS_FOR_EACH_FAULT = 200;
 
+  private static final Duration FAILOVER = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final Plan plan;
@@ -113,6 +114,11 @@ public final class AuditRunner {
           strike(nemesis, kinds, workload);
           load.stop();
           workload.stop();
+        } catch (FatalViolation fatalViolation) {
+          if (fatalViolation.violation().kind() == Violation.Kind.BREAKDOWN) {
+            readWhatIsLeft(workload);
+          }
+          throw fatalViolation;
         } finally {
           loadSeconds = clock.seconds();
         }
@@ -229,6 +235,21 @@ public final class AuditRunner {
       operator.awaitWhole();
     }
     requireSound(local);
+  }
+
+  /** A node may have stopped because it saw data being lost, which only the others can show. */
+  private void readWhatIsLeft(Workload workload) throws InterruptedException {
+    try {
+      Optional<Status> serving = operator.within(FAILOVER, Status::serves);
+      if (serving.isPresent()) {
+        progress.accept("A node has broken down. Reading back what the others have...");
+        Status status = serving.get();
+        workload.stop();
+        workload.readEverything(status.ids().stream().filter(status::isUp).findFirst().orElse(0));
+      }
+    } catch (IOException failure) {
+      progress.accept("Not all could be read back: " + failure.getMessage());
+    }
   }
 
   private static void requireSound(Optional<Processes> local) throws IOException {
