@@ -9,7 +9,7 @@ The sections after it are the record of those reviews, and each describes the te
 
 | What was weakened | State | Now, or what would restore it |
 |---|---|---|
-| `store.rollback.group-of-three` often failed to reach its starts or its goal | Replaced by two | `group-of-three-goes-on` has its starts and runs, and the goal that the group is led again. `group-of-three` keeps the goal, and starts once the other shard has stored the dependency. All checks that lose a vote first search for copies of the right age ([B232](bug-232-term-used-twice.md)). An independent review accepted it. The old starts are still searched, but nothing demands an objection from them |
+| `store.rollback.group-of-three` often failed to reach its starts or its goal | Replaced by two | `group-of-three-goes-on` has its starts and runs, and the goal that the group is led again. `group-of-three` keeps the goal, and starts once the other shard has stored the dependency. All checks that lose a vote first search for copies of the right age ([B232](bug-232-term-used-twice.md)). An independent review accepted it. The old starts must reach an objection again |
 | The schedule of `vote-for-an-earlier-start` expects another assertion | As strict | Its steps are the same. Since B232, "a term has one leader", which the patch names, also tells two starts of one node apart, and fails first. An independent review agrees |
 | `store.resharding` was cut from 40 runs to 12 | Restored | It has 40 runs, which took 105 s of CPU where the table of times has 49 for 12 |
 | Nothing showed that "no quorum would elect a log that lacks a commit" can fail | Restored | The trace `commit-an-old-term-by-counting` ends in that invariant, and `OldBugsTest` plants its bug |
@@ -28,30 +28,30 @@ The sections after it are the record of those reviews, and each describes the te
 | Only its trace guarded `answer-to-an-earlier-roll-call` | No subject | The roll call is deleted. `reply-to-an-earlier-start` is a like mistake in the directory's answer |
 | `OperatorTest`'s passing half became a check with a patience | No subject | `--accept-risk` and vouching are deleted |
 | Deep refinement tracks every state of the model in one run of 16. Under `--time` it is one in 128, and most runs test invariants at every fifth step | **Stands** | Track them in every run, at [its cost](one-explanation.md) |
-| Placement's search from *after two moves* was dropped, as were a fault that caught nothing and some runs of other new checks | **Stands** | Stage that search again. The other cuts were not recorded one by one |
+| Placement's search from *after two moves* was dropped, as were a fault that caught nothing and some runs of other new checks | Restored in part | `placement.refines-model.after-two-moves` is back, with its old stages and runs. The other cuts were not recorded one by one |
 | Five checks that came of the mutants were [loosened](mutants.md#wrong-guesses) before their first commit | **Stands** | Their first forms promised too much. Each needs a model or driver that can express the case |
 | The checks that nothing waits for a timer left the default plan | **Stands**, and was accepted | The tests still run them |
 | The shard's model lets a read go before an untold vote, and lets a shard answer `Forgotten` about any vote across shards that shows a value, or that is thinned | **Stands** | A model that knows the size at which a vote is abridged. For thinned stamps the old rule is false |
-| Only replication's own checks hold anything back from an understudy | **Stands** | One check of the whole store with `RaftPieces.GATHERING`, which must reach "understudy answered first" |
+| Only replication's own checks hold anything back from an understudy | Restored | `whole.understudy` runs the whole store so, and must reach "understudy answered first" |
 | `replication.forced-restart*` lacked replication's invariants before the restart | Restored | All three demand `RaftInvariants` until the restart is forced |
 | No present check is known to find `reply-of-an-earlier-term` | **Stands** | A long search: the deleted check needed 758 s. Its schedule guards it |
 | `conform` takes log positions off the messages | **Stands** | Judge them in recordings. `store.log-positions` judges them in the checker |
 | The patches `old-disks-take-a-shard-back`, `sole-member-counts-an-old-support` and `old-disk-counts-at-once` each take out more than one rule | **Stands** | A run for each in which its first rule is the only defence. `store.former-replicas.moved-back` guards the floor |
 | `ShardReconciliationTest` no longer shows orphans in a shard that went back and was never forced | **Stands** | A case in which the witness goes back too, and no other shard depends on what was lost |
-| `LostCoordinatorTest` resends in its first round | **Stands** | A cold cluster that always commits within the limit of 2 s. Then remove the resend |
+| `LostCoordinatorTest` resends in its first round | Restored | Each first write must commit at its first try, since [B416](bug-416-cold-nodes-on-few-cores.md) |
 | `participant.split.crashing` has an instant fetcher, so the plan does not count it | **Stands** | Real fetchers, which multiply its states |
 | `BacklogTest` had instant fetchers, and failed with real ones | Restored | It has real ones, since [B300](bug-300-a-backlog-does-not-drain.md) |
 | The ledger sends only dated ids | **Stands** | Let some transfers have undated ids. The audit's history and `OldFoldersTest` send both kinds |
-| The participant's exhaustive races of a claim use only a dated id | **Stands** | A twin with an undated id and `UNTIL`. Random runs and `coordinator.refines.undated-id` have that case |
+| The participant's exhaustive races of a claim use only a dated id | Restored | `participant.refines-shard.undated-expiry` is the twin, with the same bounds |
 | No test has the scene of B16 with a witness that went back too | **Stands, and such a test fails** | In one run, the late node's topology was taken and the moved shard stopped. It is the case that [B16](bug-16-abandoned-history.md) calls undecidable, and it lies within the first limit of the promises. The test was not committed |
-| `LostCoordinatorTest` and `DuplicateIdTest` have six cores, since they failed on three | **Stands** | A cluster that starts cold under load and answers in time on three |
+| `LostCoordinatorTest` and `DuplicateIdTest` have six cores, since they failed on three | Restored | They have three, and their cases under load passed ten runs in a row. With B416's fix, every test that has more nodes than cores runs them without C2. `DuplicateIdTest` is not one of those, and its failure did not recur |
 | In `RestoreTest`, a shard whose disks and witness went back leads while the other shard is paused | **Stands**, and was accepted | Nothing can restore it while B204 demands that the same bytes serve |
 | `RestoreTest` no longer pins that `recover` names a later child | No subject | Such a shard may not split, which the test demands |
 | `OverloadTest` demands early refusal only of clients that resend | **Stands** | Shedding that can tell such a client from a bulk loader, which another case forbids to refuse |
-| `DeadlinesTest` lets the write behind a crowd be refused once | **Stands** | A queue that lets that write pass the crowd within the limit of 1.5 s |
-| `group-of-three-goes-on` demands no objection, and small checks get up to 600 more runs for a missed goal | **Stands**, and was accepted | A search that reaches those goals reliably. No invariant lost a run |
-| `HotLeadersTest` has equal loads and a wider bound | **Stands** | The old bound was wrong. A case with unequal loads is wanted |
-| `StalledRepairsTest` looks at one status, not two | **Stands** | A status that does not show a hand-over as an outage, if that was the cause |
+| `DeadlinesTest` lets the write behind a crowd be refused once | Restored | It must commit at its first try, since [B417](bug-417-small-write-behind-a-crowd.md) |
+| `group-of-three-goes-on` demands no objection, and small checks get up to 600 more runs for a missed goal | Restored in part | It demands the objection again, which was tried only with the test's seed. The further runs stand, and were accepted. No invariant lost a run |
+| `HotLeadersTest` has equal loads and a wider bound | Restored | A second case has loads of two to one, and the hotter shard's leader may lead no other. The old bound for equal loads was wrong |
+| `StalledRepairsTest` looks at one status, not two | **Stands** | The second look passed one run. But `status` asks each node once, and so may find no leader during a hand-over. It would have to ask again |
 | No test had a replaced process with the default `--demote-after` | Mended | `DuplicateIdTest.norDoesItMakeAQuorumWithADemotedMember`, which has no load |
 | `ScaleChecks` excused a whole shard | Mended | It excuses only the debits behind a reservation |
 | The faults on 48 machines end by reviving a stopped shard | **Stands** | A run on those machines without that step |

@@ -68,7 +68,15 @@ final class IntegrationChecks {
   /** What {@code --whole} runs. No model stands in for anything; two serve as the judge. */
   static List<Check> controls() {
     return Stream.of(
-            promises(), rows(), serializable(), redis(), anything(), progress(), large(), huge())
+            promises(),
+            understudy(),
+            rows(),
+            serializable(),
+            redis(),
+            anything(),
+            progress(),
+            large(),
+            huge())
         .map(Check::control)
         .toList();
   }
@@ -77,6 +85,13 @@ final class IntegrationChecks {
     return promises("whole.promises", ALL_REAL)
         .reaches("50 messages in flight", view -> view.inFlight() >= 50)
         .search(Search.deep(STORM, 2_000, 5_000));
+  }
+
+  private static Check understudy() {
+    return tallied("whole.understudy", StoreScenario.GATHERING)
+        .reaches("three crashes", view -> view.crashes() >= 3)
+        .reachesMark("understudy answered first", "answered Committed")
+        .search(Search.deep(STORM, 200, 3_000));
   }
 
   /** This invariant makes a step five times as dear, so only one of the controls has it. */

@@ -98,6 +98,7 @@ final class RollbackChecks {
         three
             .check("group-of-three-goes-on")
             .reaches("the group is led again from its disks", three::isLedAfterARestart)
+            .reachesMark(OBJECTED)
             .search(three.afterLosing(Stage.COMMITTED, 200)),
         shared
             .check("at-any-time")

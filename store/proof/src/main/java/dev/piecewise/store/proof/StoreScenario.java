@@ -46,6 +46,9 @@ enum StoreScenario {
   ALL_REAL,
   ON_LOG_MODELS,
 
+  /** All real, and a leader may hold entries back from its understudy. */
+  GATHERING,
+
   /** The control's large cluster: 32 shards on 6 nodes, three of which have clients. */
   LARGE,
 
@@ -75,7 +78,7 @@ enum StoreScenario {
             .invariant("nobody waits for nothing", ShardStates::nobodyWaitsForNothing)
             .invariant("the log hears only of durable positions", CheckpointMonitor::areTrue);
     return switch (this) {
-      case ALL_REAL, LARGE, HUGE ->
+      case ALL_REAL, GATHERING, LARGE, HUGE ->
           RaftInvariants.addTo(check, this::logsIn)
               .invariant("a replica holds what it claims to", AppliedLog::disksAreAsClaimed)
               .within(clients.watchedBy("repairs", SingleDamageAssumption::new))
@@ -124,7 +127,7 @@ enum StoreScenario {
 
   private ShardMap map() {
     return switch (this) {
-      case ALL_REAL, ON_LOG_MODELS -> MAP;
+      case ALL_REAL, GATHERING, ON_LOG_MODELS -> MAP;
       case LARGE -> LARGE_MAP;
       case HUGE -> HUGE_MAP;
     };
@@ -159,7 +162,11 @@ enum StoreScenario {
     Piece log =
         this == ON_LOG_MODELS
             ? LogPieces.model(owner.name(), owner.nodes())
-            : RaftPieces.real(owner.name(), owner.nodes());
+            : RaftPieces.real(
+                owner.name(),
+                owner.nodes(),
+                List.of(),
+                this == GATHERING ? RaftPieces.GATHERING : RaftPieces.TINY);
     Piece replicas =
         RealTablePieces.replicas(
             owner.name(), owner.nodes(), RealTablePieces.tiny(COMMANDS_BETWEEN_SAVES));

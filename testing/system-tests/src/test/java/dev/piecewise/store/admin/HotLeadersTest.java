@@ -6,14 +6,17 @@ import dev.piecewise.store.contracts.ops.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Two hot shards begin with one leader, on real processes. It takes half a minute to weigh them.
@@ -24,8 +27,11 @@ class HotLeadersTest {
 
   @TempDir Path dir;
 
-  @Test
-  void theyGetALeaderEach() throws Exception {
+  /** The hot shards weigh 6 and 6, or 8 and 4. With ten of 1, no node needs more than 8. */
+  @ParameterizedTest
+  @CsvSource({"1, 3, 3", "2, 1, 4"})
+  void theyGetALeaderEach(int timesAsHot, int mostLedByFirst, int mostLedBySecond)
+      throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 12)) {
       Status even = cluster.await("leads are even", it -> it.ledBy(0) == 4 && it.ledBy(1) == 4);
       List<Integer> hot =
@@ -36,21 +42,22 @@ class HotLeadersTest {
               .toList();
       var over = new AtomicBoolean();
       try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
-        List<String> keys = hot.stream().map(shard -> keyOn(shard, even)).toList();
+        var keys = new ArrayList<>(Collections.nCopies(timesAsHot, keyOn(hot.getFirst(), even)));
+        keys.add(keyOn(hot.getLast(), even));
         IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(() -> read(cluster, keys, over)));
         try {
           cluster.await("both are weighed", _ -> cluster.marks("shard weighed anew", 0, 1, 2) >= 2);
           cluster.await(
               "they are apart, and the third node leads most of the rest",
-              it ->
-                  it.allHealthy()
-                      && hot.stream()
-                              .map(shard -> it.shards().get(shard).leader())
-                              .filter(node -> it.ledBy(node) <= 3)
-                              .distinct()
-                              .count()
-                          == 2
-                      && IntStream.range(0, 3).anyMatch(node -> it.ledBy(node) >= 7));
+              it -> {
+                Integer first = it.shards().get(hot.getFirst()).leader();
+                Integer second = it.shards().get(hot.getLast()).leader();
+                return it.allHealthy()
+                    && !first.equals(second)
+                    && it.ledBy(first) <= mostLedByFirst
+                    && it.ledBy(second) <= mostLedBySecond
+                    && IntStream.range(0, 3).anyMatch(node -> it.ledBy(node) >= 7);
+              });
         } finally {
           over.set(true);
         }
@@ -66,7 +73,7 @@ class HotLeadersTest {
         .orElseThrow();
   }
 
-  /** In turn, so that the shards are equally hot. */
+  /** In turn, so that the shards are as hot as their keys are frequent. */
   private static void read(TestCluster cluster, List<String> keys, AtomicBoolean over) {
     try (var client = cluster.connect(1)) {
       while (!over.get()) {

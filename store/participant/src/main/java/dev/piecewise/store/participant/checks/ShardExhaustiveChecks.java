@@ -34,7 +34,8 @@ final class ShardExhaustiveChecks {
                 "a copy that was held up is not applied", ShardStates::atMostOneCoinIsDeposited)
             .reachesMark("kept an id for ever"),
         aging("long-watch", ShardWorkloads.LONG_WATCH).reachesMark("forgot a deleted key"),
-        expiry(),
+        expiry("expiry", ShardWorkloads.EXPIRING),
+        expiry("undated-expiry", ShardWorkloads.EXPIRING_UNDATED),
         abandonedAttempt());
   }
 
@@ -106,9 +107,9 @@ final class ShardExhaustiveChecks {
   }
 
   /** The leader may be deposed, or crash, between raising the bound and committing it. */
-  private static Check expiry() {
+  private static Check expiry(String name, List<ShardWorkItem> errands) {
     return ShardScenario.of(PLAIN, 2)
-        .refinement("participant.refines-shard.expiry", ShardWorkloads.EXPIRING, ONCE)
+        .refinement("participant.refines-shard." + name, errands, ONCE)
         .clockReadings(ShardWorkloads.DEADLINE_MILLIS + 1)
         .reachesMark("expired a deadline")
         .search(Search.exhaustive(CALM.mishaps(1).crashes(1).inFlight(2).queued(2)));

@@ -178,10 +178,10 @@ final class ShardWorkloads {
   static final List<ShardWorkItem> HELD_UP_COPY = List.of(deposit(0), deposit(1));
 
   /** One shard: a claim races a resend that is thought to be late. */
-  static final List<ShardWorkItem> EXPIRING =
-      List.of(
-          transact(0, 0, claiming(RecordedOutcome.COMMITTED)),
-          new ShardWorkItem.Expire(claiming(RecordedOutcome.COMMITTED)));
+  static final List<ShardWorkItem> EXPIRING = expiring(DATED_ID);
+
+  /** The same with an undated id, whose deadline comes from {@code UNTIL}. */
+  static final List<ShardWorkItem> EXPIRING_UNDATED = expiring(ID);
 
   /** Two shards: the same with a claim that holds its id until it is decided, and a later one. */
   static final List<ShardWorkItem> EXPIRING_WHILE_HELD =
@@ -473,10 +473,19 @@ final class ShardWorkloads {
     return read(new Op.Version(key), new Op.Get(key));
   }
 
+  private static List<ShardWorkItem> expiring(Bytes id) {
+    Subtransaction claim = claiming(id, RecordedOutcome.COMMITTED);
+    return List.of(transact(0, 0, claim), new ShardWorkItem.Expire(claim));
+  }
+
   private static Subtransaction claiming(int declinedAt) {
+    return claiming(DATED_ID, declinedAt);
+  }
+
+  private static Subtransaction claiming(Bytes id, int declinedAt) {
     var idClaim =
         new Subtransaction.IdClaim(
-            DATED_ID, new RecordedOutcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
+            id, new RecordedOutcome(Bytes.EMPTY, DEADLINE_MILLIS, declinedAt));
     return new Subtransaction(Optional.of(idClaim), List.of());
   }
 

@@ -18,6 +18,8 @@ import dev.piecewise.store.contracts.placement.TopologyChange.Undrain;
 import dev.piecewise.store.contracts.placement.TopologyChange.Unpin;
 import dev.piecewise.store.contracts.placement.model.AnyOperator;
 import dev.piecewise.store.contracts.placement.model.PlacementPieces;
+import dev.piecewise.store.contracts.placement.model.TopologyAgreementMonitor;
+import dev.piecewise.store.placement.PlacementDirectory;
 import dev.piecewise.store.placement.PlacementSettings;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +85,7 @@ public final class PlacementChecks implements Suite {
     return List.of(
         resharding(),
         toAndFro(),
+        afterTwoMoves(),
         upkeep(),
         stagedMoves(),
         progress("placement.progress", PlacementScenario.RESTLESS).reachesMark("repair begun"),
@@ -103,6 +106,25 @@ public final class PlacementChecks implements Suite {
             "placement.refines-model.to-and-fro", SMALL, PlacementScenario.CALM, TO_AND_FRO, 1)
         .reachesMark("replica wanted again while leaving")
         .search(Search.deep(STORM, 400, 1_500));
+  }
+
+  /** Crashes, old disks and deposed leaders, once there are old topologies to bring back. */
+  private static Check afterTwoMoves() {
+    return refinement(
+            "placement.refines-model.after-two-moves", SMALL, PlacementScenario.CALM, TO_AND_FRO, 1)
+        .reachesMark("replica erased")
+        .search(
+            Search.deep(STORM, 3_000, 120)
+                .from(
+                    "a node is getting a replica back, while two directories think that they lead",
+                    view ->
+                        view.only(TopologyAgreementMonitor.class).latest().epoch() == 3
+                            && view.all(PlacementDirectory.class).stream()
+                                    .filter(PlacementDirectory::isServing)
+                                    .count()
+                                > 1,
+                    Search.deep(STORM.crashes(1).damagedDisks(0), 4_000, 500),
+                    20));
   }
 
   private static Check upkeep() {

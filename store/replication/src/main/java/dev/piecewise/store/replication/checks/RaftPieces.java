@@ -30,7 +30,7 @@ public final class RaftPieces {
           Retention.NONE);
 
   /** The same, and an entry or two may be held back from a follower. */
-  static final ReplicationSettings GATHERING =
+  public static final ReplicationSettings GATHERING =
       TINY.with(new Batching(2, Integer.MAX_VALUE, 2, Log.PACE, Integer.MAX_VALUE, 2));
 
   /** Messages are limited by their size, and a few entries are kept for a follower that lags. */
