@@ -358,7 +358,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B194 | [Some clients time out and send a write again, which then runs twice](bug-194-clients-time-out-and-resend.md) | Fixed while the reply can arrive |
 | B195 | [A client with twenty calls open was shed for the load of others](bug-195-modest-client-is-shed.md) | Fixed |
 | B196 | [`conform` blamed a correct shard for a seal that it had stored before the recording](bug-196-stored-seals-in-a-recording.md) | Fixed |
-| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Open for two dead nodes |
+| B197 | [A restart waits for a dead node to which a move had been aimed](bug-197-a-restart-waits-for-a-dead-newcomer.md) | Fixed at version 2, unless two newcomers die after catching up |
 | B198 | [Writes to hot keys are refused after half a second, though the work moves](bug-198-hot-keys-are-refused-early.md) | Fixed |
 | B199 | [`recover` on a healthy cluster changes the ids of later children](bug-199-a-healthy-recovery-changes-ids.md) | Fixed |
 | B200 | [A second founding took the place of a grown cluster, and stopped its members](bug-200-founded-again.md) | Fixed |
@@ -366,7 +366,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B202, B203 | [A slow disk or frequent elections stopped all repairs](slow-nodes-and-hot-shards.md#repairs) | Fixed |
 | B204 | [One dead node stopped shards that had no replica on it](local-restarts.md) | Fixed |
 | B205 | [A node that was short of CPU time kept its leads](slow-nodes-and-hot-shards.md) | Fixed |
-| B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed, but for founders on loopback |
+| B206 | [A second founding passed while the witness's share was not mounted](bug-206-founding-without-the-share.md) | Fixed |
 | B207 | [A folder of an earlier founding serves by its own witness](earlier-founding.md) | Fixed, with a remainder |
 | B208 | [A former witness confirms old disks](bug-208-former-witnesses.md) | Fixed, but for B243 |
 | B230 | [A coordinator begins an attempt on a shard that has long been out](bug-230-first-attempt-on-a-shard-that-is-out.md) | Fixed |
@@ -381,7 +381,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B239 | [After `recover`, a backup's cursor was accepted across a gap](bug-239-a-cursor-across-a-gap.md) | Fixed |
 | B240 | [Damage to a sole replica's last block was taken for a torn write](bug-240-a-sole-replicas-last-block.md) | Fixed |
 | B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed |
-| B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Open, but a list can be printed again |
+| B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Fixed for `TXN`s at version 2. Open for transactions without an id |
 | B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Open; no fix unless commits wait for the share |
 | B244 | [The Java client paid into another cluster](bug-244-java-client-pays-into-another-cluster.md) | Fixed |
 | B245 | [The Java client said `Expired` of a committed payment](bug-245-expired-though-paid.md) | Fixed |
@@ -394,7 +394,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
 | B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
 | B254 | [An edit outlived its request](bug-254-edit-outlives-its-request.md) | Fixed |
-| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed, but for rare cursors of a replaced secret |
+| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed, from version 2 on |
 | B256 | [A range started again](bug-256-range-starts-over.md) | Fixed |
 | B257 | [`keys` gave arbitrary keys](bug-257-keys-not-the-first.md) | Fixed |
 | B258 | [`DECLINED` named an operation that was not false](bug-258-large-receipts.md) | Fixed |
@@ -408,7 +408,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B266 | [The restore of a closed cluster was open to all](bug-266-restore-is-open.md) | Fixed |
 | B267 | [`TXN.STATUS` showed another team's balance](bug-267-foreign-receipt.md) | Fixed |
 | B268 | [`TXN` bypassed `-del` and `-set`](bug-268-txn-bypasses-commands.md) | Fixed |
-| B269 | [No user could be revoked without the witness](bug-269-revoking-without-the-witness.md) | Fixed |
+| B269 | [No user could be revoked without the witness](bug-269-revoking-without-the-witness.md) | Fixed, from version 2 on |
 | B270 | [No user could be revoked while node 0 was full](bug-270-revoking-at-the-client-limit.md) | Fixed |
 | B271 | [Behind a partial cut, a revocation took many seconds](bug-271-slow-revocation.md) | Fixed |
 | B272 | [`acl list` gave old users](bug-272-stale-acl-list.md) | Fixed |
@@ -485,7 +485,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B343 | [A second orderly stop needed `resume`](bug-343-second-orderly-stop.md) | Fixed |
 | B344 | [A founder on a new machine waits for nodes that were removed](bug-344-founder-waits-for-removed-nodes.md) | Fixed |
 | B345 | [An idle cluster refused part of a batch of large values](bug-345-large-values-refused.md) | Fixed |
-| B346 | [A client that opened with PING was taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Fixed |
+| B346 | [A client that opened with PING was taken for Redisson](bug-346-ping-is-taken-for-redisson.md) | Fixed, but for two `PING`s |
 | B347 | [An orderly stop made redis-py run a very long pipeline twice](bug-347-stop-reruns-a-long-pipeline.md) | Narrowed; the rest is B372 |
 | B348 | [The Java client's read of a free key starved](bug-348-a-free-key-starves.md) | Fixed |
 | B349 | [A pipelined `SETUSER` revived a deleted user](bug-349-pipelined-grant.md) | Fixed |
@@ -505,21 +505,34 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B369 | [The look at the witness overlooked later starts](bug-369-a-later-start-is-overlooked.md) | Fixed |
 | B370 | [A search with a full heap can collect garbage without end](bug-370-full-heap-goes-unnoticed.md) | Fixed |
 | B371 | [`witness` returned before the new witness could vouch for any disk](bug-371-a-new-witness-without-marks.md) | Fixed |
-| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Narrowed |
+| B372 | [A stop between two pieces of a pipeline](bug-372-stop-between-pieces.md) | Fixed, unless the client stands still |
 | B373 | [A slow share and one stopped node refused everything](bug-373-slow-share-defeats-resume.md) | Fixed |
 | B374 | [The Java client denied a committed id](bug-374-java-client-denies-an-own-id.md) | Fixed |
-| B375 | [`MULTI`s of `COMMAND` stalled a node](bug-375-queued-commands-stall-a-node.md) | Fixed, but not for `INCRBYFLOAT` |
+| B375 | [`MULTI`s of `COMMAND` stalled a node](bug-375-queued-commands-stall-a-node.md) | Fixed |
 | B376 | [A writer could still try a credit without making it](bug-376-credit-behind-a-receipt.md) | Fixed |
 | B377 | [A manifest that had lost its end cost a sole replica its data](bug-377-a-manifest-without-its-end.md) | Fixed |
-| B378 | [Setting the users again made redis-py run writes twice](bug-378-noauth-reruns-a-pipeline.md) | Mostly fixed |
+| B378 | [Setting the users again made redis-py run writes twice](bug-378-noauth-reruns-a-pipeline.md) | Fixed |
 | B379 | [A start beside given-up nodes got a false lease](bug-379-a-start-gets-a-false-lease.md) | Fixed |
-| B380 | [Clients that kept reading were closed](bug-380-readers-are-closed.md) | Narrowed |
+| B380 | [Clients that kept reading were closed](bug-380-readers-are-closed.md) | Fixed, within the node's memory |
 | B381 | [A coordinator beside a given-up half kept its lease](bug-381-coordinator-of-a-given-up-half.md) | Fixed |
 | B382 | [`witness FOLDER` revived nodes that had been given up](bug-382-witness-revives-the-given-up.md) | Fixed |
 | B383 | [A stopping node said that it was full](bug-383-stopping-node-says-it-is-full.md) | Fixed |
 | B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
 | B386 | [Without a witness, a round trip refuted a peer's report of a clone](bug-386-peers-refute-a-report.md) | Fixed |
 | B387 | [`conform` could blame a right read after a split](bug-387-conform-blames-a-right-read.md) | Fixed; the cause is inferred |
+| B388 | [A sole survivor in the middle of a copy has half a transfer](bug-388-half-a-copy-has-half-a-transfer.md) | Open |
+| B389 | [A restored cluster cannot list the transactions of its backup](bug-389-a-restore-has-no-history.md) | Open |
+| B395 | [A second restart hid that a disk was old](bug-395-a-second-restart-hides-an-old-disk.md) | Fixed |
+| B396 | [`witness FOLDER` revived originals that clones had replaced](bug-396-a-new-witness-revives-originals.md) | Fixed |
+| B397 | [One read that hung cut a node off from the witness](bug-397-one-hung-read-cuts-off-the-witness.md) | Fixed |
+| B398 | [Disks that were refilled without the directory could go back unnoticed](bug-398-unrecorded-disks-go-back.md) | Fixed |
+| B399 | [A restart without the share silences a peer's report of a clone](bug-399-a-restart-silences-a-report.md) | Open |
+| B402 | [redis-py was left blocked behind its own replies](bug-402-blocked-behind-its-replies.md) | Fixed |
+| B403 | [The rest of a refused `MULTI` ran as single commands](bug-403-half-a-refused-multi.md) | Fixed |
+| B404 | [The Java client's `keys` threw during an upgrade](bug-404-keys-during-an-upgrade.md) | Fixed, but for scans of many pages |
+| B416 | [Cold local nodes on few cores refused requests](bug-416-cold-nodes-on-few-cores.md) | Fixed where `up`'s nodes outnumber the cores |
+| B417 | [A small write was refused behind a crowd of wide requests](bug-417-small-write-behind-a-crowd.md) | Fixed |
+| B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
