@@ -206,6 +206,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Faults that it lacked](audit-new-faults.md) | Three defects had escaped since it never brought their situations about | |
 | [Every audit](audit-runs.md) | Without a planted bug, none showed a loss or a wrong answer. Some found lesser faults | |
 | [The promises](promises-check.md) | Every independent check of the promises, good or bad, with its commit | |
+| [Runs that the suite leaves out](runs-outside-the-suite.md) | The whole plan, the long tests, and how often planted bugs are found | |
 | [Independent reviews](review.md) | Small requests could kill a node, a forgetful directory could erase a shard, and two verdicts could be wrong | |
 | [Changed tests](changed-tests.md) | Each change to a test's assertion, limit or workload, and why | |
 | [Bugs in replication](bugs-replication.md) | The checker found a hand-over that blocked elections, and no bug of safety | |
@@ -530,9 +531,14 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B402 | [redis-py was left blocked behind its own replies](bug-402-blocked-behind-its-replies.md) | Fixed |
 | B403 | [The rest of a refused `MULTI` ran as single commands](bug-403-half-a-refused-multi.md) | Fixed |
 | B404 | [The Java client's `keys` threw during an upgrade](bug-404-keys-during-an-upgrade.md) | Fixed, but for scans of many pages |
+| B409 | [With slow disks on all members, a shard refused its reads](bug-409-slow-disks-refuse-reads.md) | Fixed |
+| B410 | [A demoted member cannot stand in for a voter that dies](bug-410-a-demoted-member-cannot-stand-in.md) | Open |
+| B411 | [After a restart, one side of a split waits for the other](bug-411-a-parent-waits-for-its-child.md) | Open |
+| B412 | [After a restart of all nodes, wide transactions keep their keys](bug-412-wide-attempts-after-a-restart.md) | Open |
 | B416 | [Cold local nodes on few cores refused requests](bug-416-cold-nodes-on-few-cores.md) | Fixed where `up`'s nodes outnumber the cores |
 | B417 | [A small write was refused behind a crowd of wide requests](bug-417-small-write-behind-a-crowd.md) | Fixed |
 | B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
+| B423 | [A read showed half of a committed wide transaction](bug-423-a-read-passes-an-announced-commit.md) | Fixed |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |

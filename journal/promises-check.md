@@ -711,3 +711,19 @@ The corrections have had no second reader. The self-test then caught all 29 forg
 
 At 2bc55b17, the author of that fix ran two of the review's scripts unchanged, with the seed that had failed, 517565. So this is no independent run.
 `main` held all 46 promises that it exercised, in 937,594 requests, and the power cuts passed. The other scenes were not repeated. Nothing was changed for the late replies, so their absence here is no cure.
+
+## After leases, and the fixes of B233 to B455
+
+An independent test judged 8ad401e9 in 45 runs with 3.7 million requests: the 31 faults of `disks` and `known`, `main` twice, `clocks`, and 11 new faults. Those were leases, a flapping share, no witness, clones, `recover` under load, cut off and interrupted, a rolling upgrade, growth from one node, and restarts amid changes of the directory. It also ran `verbs` and ten power cuts. It found no new bug in the code.
+
+| Broken | Shown by | Cause |
+|---|---|---|
+| P1, P3, P4, P7, P8 and more, with at least 636 writes lost | `witness-goes-back` | B243 |
+| P34 | `dead-newcomers` | B197, before moves had two stages |
+| P81 | `start-unheard`, `leases` | The witness and one node out together stop every node. That is the cost of leases, and held at 305d4910 |
+| P78, P79 | `all-go-back-witness-away`, a read-only share | A stale record needs `resume`, even on the latest disks (B236) |
+| P117 | Its script | An old cursor gets an error (B256) |
+| P162 | `main`, `leases` | A library's refused `TXN` gets `-INDOUBT` (B250). Judged again as refusals, none took effect |
+| P127, P161 | The rolling upgrade | Only on nodes that still ran 0.1.0 |
+
+**Limits.** Each aimed fault was judged once. Four clusters shared four cores, so 507 late replies were excused as stalls. Users, TLS, real libraries, the archive, and most promises of the checker and of monitoring were not judged.
