@@ -4,10 +4,9 @@
 
 **Cause.** A new witness knows of no recovery, so it gives a lease. The verb thus took the operator's word that none had been run, without asking for it.
 
-**Fix.** A node that has no lease refuses to ask the directory for another witness (`WitnessChangeGuard`), and names `resume`, which is that word. It answers `pending` for 3 s first, since a lease may be on its way.
-`recover` adds the word `RECOVERING`: its survivors have just begun a generation, and may have no lease until the witness is named.
+**Fix.** It refuses while a node has no lease, and names `resume`, which is that word.
 
-The first fix was in the verb, so a raw `PIECEWISE CHANGE` passed. The directory's `ChangeValidator` cannot have it, because a lease belongs to a process and its clock, and no machine knows of it.
+**A failed attempt.** The guard was moved into the node that asks the directory, so that the subcommand's internal request, which takes the cluster's secret, would be refused too. Two independent tests then lost writes. With the present path, the reservation founds a witness in the empty mount point before any change is asked for. And a node that has a lease passed the change on for nodes that had none. The guard needs every node's report, before the first step, so it is in the subcommand again.
 
 **Cost.** If the share and a node are lost together, `resume` must come before `witness`.
 

@@ -14,7 +14,6 @@ import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -252,7 +251,8 @@ final class ForcedRecovery {
     }
     if (generation.witnessToName().isPresent()) {
       if (mayGiveUp()) {
-        nameWitness(generation.witnessToName().get());
+        String witness = generation.witnessToName().get();
+        declare("WITNESS", generation.isCopy() ? List.of(witness, "FORGET") : List.of(witness));
       }
       return Optional.of("the directory to take its new witness");
     }
@@ -393,18 +393,6 @@ final class ForcedRecovery {
             "node " + node + " has begun to speak again, so it is not lost. See status.");
       }
     }
-  }
-
-  /** The survivors may have no lease until then. Nodes of the first release ask for none. */
-  private void nameWitness(String witness) throws InterruptedException {
-    var words = new ArrayList<>(List.of(witness));
-    if (generation.isCopy()) {
-      words.add("FORGET");
-    }
-    if (!survivors.ids().stream().allMatch(survivors::runsFirstRelease)) {
-      words.add("RECOVERING");
-    }
-    declare("WITNESS", words);
   }
 
   /** Returns whether the directory has taken the declaration. */

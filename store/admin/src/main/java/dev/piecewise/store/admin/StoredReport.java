@@ -23,6 +23,9 @@ final class StoredReport {
   private static final int COPIES = 3;
   private static final int PAGE_BYTES = 256 << 10;
 
+  /** A release that does not run this version has no reports, and refuses the question. */
+  private static final int FIRST_VERSION = 2;
+
   /** Ends each line's JSON, which never contains it. */
   private static final String END = "\0";
 
@@ -85,8 +88,7 @@ final class StoredReport {
   static List<Run> readAll(Survivors survivors) {
     var pages = new TreeMap<String, String>();
     for (int node : survivors.ids()) {
-      // That one has no reports, and refuses the question.
-      if (survivors.runsFirstRelease(node)) {
+      if (survivors.cluster().versions().get(node).release().newest() < FIRST_VERSION) {
         continue;
       }
       for (Page page = after("", node, survivors);

@@ -12,10 +12,6 @@ import java.util.List;
 record Survivors(ClusterSnapshot cluster, ClusterSecret secret) {
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
-  boolean runsFirstRelease(int node) {
-    return cluster.versions().get(node).release().newest() == 1;
-  }
-
   /** In order. */
   List<Integer> ids() {
     return List.copyOf(cluster.reports().keySet());

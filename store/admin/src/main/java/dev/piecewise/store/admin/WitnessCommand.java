@@ -2,6 +2,7 @@ package dev.piecewise.store.admin;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
+import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.node.NodeReport;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -57,6 +58,7 @@ public final class WitnessCommand implements Callable<Integer> {
       throw new Exit(
           Exit.FAILED, "the cluster waits after a restart or a pause: run resume first.");
     }
+    requireLeases(cluster);
     if (folder.isPresent()) {
       requireNoneReplaced(cluster);
       var requests = new WitnessRequests(cluster.config(), change.target().secret());
@@ -72,6 +74,24 @@ public final class WitnessCommand implements Callable<Integer> {
                 .orElse("The cluster has no witness: a restart of all nodes waits for resume."),
         ClusterProgress::ofChanges,
         WitnessCommand::unrecordedIn);
+  }
+
+  /** Nodes that a recovery has given up would get their leases back from another witness. */
+  private static void requireLeases(ClusterSnapshot cluster) throws InterruptedException {
+    if (lacksALease(cluster)) {
+      // A node that has just started or woken may be about to get one.
+      Thread.sleep(NodeLease.VALIDITY);
+      if (lacksALease(ClusterSnapshot.of(cluster.config()))) {
+        throw new Exit(
+            Exit.FAILED,
+            "some nodes have no lease, so recover may have given them up. If it has not been run on"
+                + " the nodes that are silent, run resume first.");
+      }
+    }
+  }
+
+  private static boolean lacksALease(ClusterSnapshot cluster) {
+    return cluster.reports().values().stream().anyMatch(it -> it.disk().awaitsLease());
   }
 
   /** The directory's first record has the marks of a second ago, which may be stale by now. */

@@ -8,9 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.cli.TestCluster;
-import dev.piecewise.store.client.Client;
 import dev.piecewise.store.contracts.placement.DiskMark;
-import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.generation.PeerStarts;
 import java.nio.file.Files;
@@ -91,13 +89,7 @@ class LeaseTest {
       assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`").doesNotContain("loss");
       // B382.
       assertThat(cluster.run("witness", dir.resolve("next")).err()).contains("run resume first");
-      try (Client operator = cluster.connectAsOperator(0)) {
-        String outcome;
-        do {
-          outcome = operator.call("PIECEWISE", "CHANGE", "1", "WITNESS", Witness.NONE).toString();
-        } while (outcome.contains("pending"));
-        assertThat(outcome).contains("run resume first");
-      }
+      assertThat(cluster.run("witness", cluster.witness()).err()).contains("run resume first");
       assertNeverAnswers(cluster.connect(0), "k");
 
       assertThat(cluster.run("resume").succeeds().out()).contains("Resumed nodes 0 and 1");

@@ -62,7 +62,6 @@ final class AdminCommands implements AutoCloseable {
   private final NodeVersion version;
   private final AccessWiring access;
   private final ChangeSubmitter changeSubmitter;
-  private final WitnessChangeGuard witnessChangeGuard;
   private final ProgressHistory history;
   private final WitnessAdmin witnessAdmin;
   private final Reconciliations reconciliations;
@@ -89,7 +88,6 @@ final class AdminCommands implements AutoCloseable {
     this.folder = folder;
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
-    witnessChangeGuard = new WitnessChangeGuard(generations);
     history = new ProgressHistory(node);
     witnessAdmin =
         new WitnessAdmin(node, witnessAccess, generations.generation(), generations.lease());
@@ -113,7 +111,7 @@ final class AdminCommands implements AutoCloseable {
       case String it when words.size() == 2 && it.equals("RECONCILE") ->
           inJson(() -> reconciliations.poll(words.getLast(), host().chart()));
       case String it when it.equals("CHANGE") ->
-          eventually(() -> changeSubmitter.ask(words.subList(1, words.size()), witnessChangeGuard));
+          eventually(() -> changeSubmitter.ask(words.subList(1, words.size())));
       case String it when it.equals("ACL") ->
           eventually(() -> access.service().takeStep(words.subList(1, words.size())));
       case String it when it.equals("BACKUP") ->

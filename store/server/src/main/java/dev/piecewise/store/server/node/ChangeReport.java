@@ -78,7 +78,7 @@ public record ChangeReport(State result, String reason, Integer child, Integer a
     return failure(passing ? State.UNAVAILABLE : State.REFUSED, sentence);
   }
 
-  static ChangeReport failure(State state, String reason) {
+  private static ChangeReport failure(State state, String reason) {
     return new ChangeReport(state, reason, null, null, null);
   }
 }

@@ -35,26 +35,17 @@ final class ChangeSubmitter implements Machine<Placement.Answer> {
   }
 
   /**
-   * Takes the words of {@code PIECEWISE CHANGE}, from the id on. With the last word {@code
-   * RECOVERING}, a recovery says that it has begun a generation on this node.
+   * Takes the words of {@code PIECEWISE CHANGE}, from the id on.
    *
    * @throws IllegalArgumentException if they name no change
    */
-  CompletableFuture<ChangeReport> ask(List<String> all, WitnessChangeGuard guard) {
-    boolean recovering = all.size() > 3 && all.getLast().equalsIgnoreCase("RECOVERING");
-    List<String> words = recovering ? all.subList(0, all.size() - 1) : all;
+  CompletableFuture<ChangeReport> ask(List<String> words) {
     ClusterConfig.require(
         words.size() >= 3 || (words.size() == 2 && declaresALoss(words.getLast())),
         "CHANGE takes an id, a verb and its arguments");
     ClusterConfig.require(waiting.size() < MOST_WAITING, "too many changes are waiting");
     long id = Long.parseLong(words.getFirst());
     TopologyChange topologyChange = parse(words.get(1), words.subList(2, words.size()));
-    Optional<ChangeReport> objection =
-        recovering ? Optional.empty() : guard.objectionTo(id, topologyChange);
-    if (objection.isPresent()) {
-      return new CompletableFuture<ChangeReport>()
-          .completeOnTimeout(objection.get(), WAIT.toMillis(), TimeUnit.MILLISECONDS);
-    }
     return submit(id, topologyChange)
         .thenApply(outcome -> outcome.map(ChangeReport::of).orElse(ChangeReport.PENDING));
   }
