@@ -6,6 +6,8 @@
 
 **Fix.** It begins the scan again, up to 20 times. That also covers a change of the user's rights.
 
+**A failed attempt** compared the whole error with its first words, and its test's fake node sent just those. An independent test on real nodes showed that it did nothing.
+
 **Cost.** Such a call takes longer. A scan of many pages can still fail each time while releases are mixed.
 
 **Test.** `BlockedKeyTest.aScanWhoseCursorIsRefusedBeginsAgain`.

@@ -180,7 +180,8 @@ public final class PiecewiseClient implements AutoCloseable {
       try {
         return scan(pattern, limit);
       } catch (PiecewiseException failure) {
-        if (scans == MOST_SCANS || !"ERR invalid cursor".equals(failure.getMessage())) {
+        boolean isRefused = String.valueOf(failure.getMessage()).startsWith("ERR invalid cursor");
+        if (scans == MOST_SCANS || !isRefused) {
           throw failure;
         }
       }

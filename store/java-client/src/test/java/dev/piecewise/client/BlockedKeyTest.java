@@ -109,7 +109,7 @@ class BlockedKeyTest {
   @Test
   void aScanWhoseCursorIsRefusedBeginsAgain() {
     pages.add("*2\r\n$1\r\n7\r\n*1\r\n$4\r\n{a}1");
-    pages.add("-ERR invalid cursor");
+    pages.add("-ERR invalid cursor: begin the scan again");
     pages.add("*2\r\n$1\r\n0\r\n*2\r\n$4\r\n{a}1\r\n$4\r\n{a}2");
 
     assertThat(client.keys("{a}", 5)).containsExactly("{a}1", "{a}2");
