@@ -539,6 +539,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B417 | [A small write was refused behind a crowd of wide requests](bug-417-small-write-behind-a-crowd.md) | Fixed |
 | B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
 | B423 | [A read showed half of a committed wide transaction](bug-423-a-read-passes-an-announced-commit.md) | Fixed |
+| B428 | [A no that was never committed hid a transaction from `recover`](bug-428-an-uncommitted-no.md) | Fixed |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |

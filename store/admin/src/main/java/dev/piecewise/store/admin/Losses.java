@@ -111,8 +111,12 @@ final class Losses {
     }
   }
 
-  /** A replica, with the part of its log that is read: after one position, and up to another. */
-  private record Source(int shard, int node, long after, long upTo) {}
+  /**
+   * A replica, with the part of its log that is read: after one position, and up to another.
+   *
+   * @param mayBeOverruled whether a lost leader may have committed other votes than that part has
+   */
+  private record Source(int shard, int node, long after, long upTo, boolean mayBeOverruled) {}
 
   /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
   private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {}
@@ -303,7 +307,9 @@ final class Losses {
                 log
                     ? List.of("LOG", source.shard(), leastStamp, next, source.upTo())
                     : List.of("ROWS", source.shard(), leastStamp, next));
-        page.signs().forEach(reader);
+        page.signs().stream()
+            .filter(sign -> !(sign.kind() == Kind.NO && log && source.mayBeOverruled()))
+            .forEach(reader);
         forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
         thinned.addAll(page.thinned());
         next = page.next();
@@ -344,7 +350,8 @@ final class Losses {
                     log.group(),
                     log.node(),
                     isDamaged(shard) ? log.applied() : log.forgotten(),
-                    log.leading() || !log.whole() ? log.applied() : log.stored()));
+                    log.leading() || !log.whole() ? log.applied() : log.stored(),
+                    isDamaged(shard)));
   }
 
   private static String timeOf(long stamp) {

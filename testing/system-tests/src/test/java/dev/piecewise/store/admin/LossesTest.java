@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class LossesTest {
   private final List<List<Sign>> signs =
       List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  private final Map<Integer, List<Sign>> rows = new HashMap<>();
   private final long[] forgottenBelow = new long[3];
   private final Map<Integer, List<CollectedRange>> thinned = new HashMap<>();
   private final List<Transaction> atRisk = new ArrayList<>();
@@ -61,10 +62,24 @@ class LossesTest {
     show(1, 5, Kind.YES, List.of(0, 10));
     show(0, 6, Kind.YES, List.of(0, 10, 20));
     show(2, 6, Kind.NO, List.of());
+    rows.put(2, List.of(signs.get(2).removeLast()));
 
     list();
 
     assertThat(atRisk).isEmpty();
+  }
+
+  /** B428. A deposed leader logged it, and its successor voted yes. */
+  @Test
+  void aNoThatMayNotHaveCommittedHidesNothing() {
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(1, 5, Kind.NO, List.of());
+    show(0, 6, Kind.YES, List.of(0, 20));
+    show(2, 6, Kind.NO, List.of());
+
+    list();
+
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1), List.of(2));
   }
 
   @Test
@@ -150,7 +165,7 @@ class LossesTest {
     assertThat(losses.areListed(shards)).isTrue();
   }
 
-  /** All signs are in the log, one on each page. */
+  /** The log has one sign on each page, and the table has one page. */
   private AttemptEvidence page(List<?> step) {
     int shard = (Integer) step.get(1);
     int index =
@@ -161,7 +176,10 @@ class LossesTest {
         ? new AttemptEvidence(
             Integer.toString(index + 2), 0, List.of(), List.of(signs.get(shard).get(index)))
         : new AttemptEvidence(
-            null, forgottenBelow[shard], thinned.getOrDefault(shard, List.of()), List.of());
+            null,
+            forgottenBelow[shard],
+            thinned.getOrDefault(shard, List.of()),
+            step.getFirst().equals("LOG") ? List.of() : rows.getOrDefault(shard, List.of()));
   }
 
   private static SurvivingReplicas survivor(int shard) {
