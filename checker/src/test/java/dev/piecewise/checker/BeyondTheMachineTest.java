@@ -125,6 +125,30 @@ class BeyondTheMachineTest {
     assertNamed(between(LateScribbler::new, Idle::new), "LateScribbler.NOTES");
   }
 
+  static final class NoteLeaver extends Idle {
+    static final int[] SLOTS = new int[4096];
+
+    int steps;
+
+    @Override
+    public void start(Context context) {
+      context.soon("step");
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      SLOTS[0] = ++steps == 50 ? 1 : 0;
+      if (steps < 60) {
+        start(context);
+      }
+    }
+  }
+
+  @Test
+  void andHoweverLargeTheTableIs() {
+    assertNamed(between(NoteLeaver::new, Idle::new), "NoteLeaver.SLOTS");
+  }
+
   static final class Link {
     static final Link CHAIN =
         Stream.iterate(new Link(null), Link::new).skip(50_000).findFirst().orElseThrow();

@@ -21,10 +21,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 
 /** A copy of a state tells objects apart as the original does, or the code is refused. */
 class IdentityTest {
@@ -325,6 +329,132 @@ class IdentityTest {
             },
             (a, b) -> a == b || a.compareTo(b) >= 0,
             (a, b) -> !(a != b && !a.equals(b))));
+  }
+
+  private static Stream<DynamicTest> refused(List<BiPredicate<String, String>> tests) {
+    return tests.stream()
+        .map(
+            test ->
+                DynamicTest.dynamicTest(
+                    "case " + tests.indexOf(test),
+                    () ->
+                        assertThat(comparing(test).run(OPTIONS).report())
+                            .contains("compares two equal values")));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // That is its bug.
+  static final class Name {
+    final String text;
+
+    Name(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Name name && text == name.text;
+    }
+
+    @Override
+    public int hashCode() {
+      return text.hashCode();
+    }
+  }
+
+  @TestFactory
+  @SuppressWarnings("ReferenceEquality") // That is what is tested.
+  Stream<DynamicTest> aShortcutMaySkipNothingButEquals() {
+    Comparator<String> keepingDuplicates = (a, b) -> a == b ? 0 : a.compareTo(b) < 0 ? -1 : 1;
+    return refused(
+        List.of(
+            (a, b) -> {
+              int[] misses = {0};
+              if (a == b) {
+                return true;
+              }
+              misses[0]++;
+              return a.equals(b);
+            },
+            (a, b) -> {
+              boolean yes = !a.isEmpty();
+              boolean no = a.isEmpty();
+              if (a == b) {
+                return yes;
+              }
+              return a.equals(b) ? no : yes;
+            },
+            (a, b) -> {
+              if (a == b) {
+                return a.length() == 1;
+              }
+              return a.equals(b) && a.length() == 1 && b.isEmpty();
+            },
+            (a, b) -> {
+              Iterator<String> rest = List.of(a, "other").iterator();
+              return rest.next() == b || rest.next().equals(b);
+            },
+            (a, b) -> new Name(a).equals(new Name(b)),
+            (a, b) -> keepingDuplicates.compare(a, b) == 0));
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  static final class Cell extends AtomicReference<String> {}
+
+  @TestFactory
+  @SuppressWarnings("UnnecessaryAsync") // That is what is tested.
+  Stream<DynamicTest> aSwapMayExpectNothingElse() {
+    return refused(
+        List.of(
+            (a, b) -> {
+              var held = new AtomicReference<>(a);
+              return held.get() != null && held.compareAndSet(b, "next");
+            },
+            (a, b) -> {
+              String seen = new AtomicReference<>(b).get();
+              return new AtomicReference<>(a).compareAndSet(seen, "next");
+            },
+            (a, b) -> {
+              var held = new AtomicReference<>(a);
+              String seen = held.get();
+              Optional.of(b).ifPresent(held::set);
+              return held.compareAndSet(seen, "next");
+            },
+            (a, b) -> {
+              var held = new AtomicReference<>(a);
+              String seen = held.get();
+              return held.compareAndSet(!seen.isEmpty() ? b : seen, "next");
+            },
+            (a, b) -> {
+              BiPredicate<String, String> swap = new AtomicReference<>(a)::compareAndSet;
+              return swap.test(b, "next");
+            },
+            (a, b) -> {
+              var cell = new Cell();
+              cell.set(a);
+              return cell.compareAndSet(b, "next");
+            },
+            (a, b) -> new AtomicReferenceArray<>(new String[] {a}).compareAndSet(0, b, "next")));
+  }
+
+  @Test
+  @SuppressWarnings({"ReferenceEquality", "UnnecessaryAsync"}) // That is what is tested.
+  void theUsualLoopAndAShortcutOnComponentsAreAllowed() {
+    Comparator<Attempt> byKey = (a, b) -> a == b ? 0 : a.key().compareTo(b.key());
+    assertAllowed(
+        List.of(
+            (a, b) -> byKey.compare(new Attempt(a), new Attempt(b)) == 0,
+            (a, b) -> {
+              var held = new AtomicReference<>(new Attempt(a));
+              var other = new AtomicReference<>(a);
+              Attempt seen;
+              do {
+                seen = held.get();
+                if (!seen.key().isEmpty()) {
+                  other.accumulateAndGet(b, String::concat);
+                }
+              } while (!held.compareAndSet(seen, new Attempt(seen.key() + b)));
+              return held.compareAndSet(held.get(), seen);
+            }));
   }
 
   @Test

@@ -20,7 +20,18 @@ enum JdkCalls {
   HASH_OF_ELEMENTS,
   IDENTITY_HASH,
   /** It finds a class or its members. */
-  REFLECTION;
+  REFLECTION,
+  /** It writes an atomic reference, or swaps by identity. See {@link SwapHooks}. */
+  ATOMIC_WRITE;
+
+  static final String ATOMIC_REFERENCE = "java/util/concurrent/atomic/AtomicReference";
+  static final String SWAPS = "(weakC|c)ompareAnd\\w+";
+  static final String ATOMIC_WRITES = "set(Plain|Opaque|Release)?|lazySet|getAnd\\w+|\\w+AndGet";
+
+  private static final Pattern ATOMIC_WRITE_CALLS =
+      anyOf(
+          ATOMIC_REFERENCE + "\\.(" + ATOMIC_WRITES + ")\\(",
+          "(" + ATOMIC_REFERENCE + "\\w*|java/lang/invoke/VarHandle)\\." + SWAPS);
 
   private static final Pattern VOLATILE_CALLS =
       anyOf(
@@ -102,6 +113,8 @@ enum JdkCalls {
       return VOLATILE_IF_TRUE;
     } else if (REFLECTIVE_CALLS.matcher(call).lookingAt()) {
       return REFLECTION;
+    } else if (ATOMIC_WRITE_CALLS.matcher(call).lookingAt()) {
+      return ATOMIC_WRITE;
     } else if (VOLATILE_CALLS.matcher(call).lookingAt()) {
       return VOLATILE;
     }

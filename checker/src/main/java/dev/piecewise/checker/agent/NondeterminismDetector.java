@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -46,6 +47,10 @@ public final class NondeterminismDetector {
 
   private final IterationOrder iterationOrder = new IterationOrder(this);
   private final Map<String, long[]> staticReads = new HashMap<>();
+
+  /** The atomic reference that each read was last of, unless it has been written since. */
+  private final Map<Object, Object> freshReads = new HashMap<>();
+
   private State state = State.OFF;
   private Finding finding;
 
@@ -76,6 +81,7 @@ public final class NondeterminismDetector {
       detector.volatileReads = volatileReads;
       detector.iterationOrder.reset();
       detector.staticReads.clear();
+      detector.freshReads.clear();
       detector.state = State.WATCHING;
     }
   }
@@ -203,6 +209,8 @@ public final class NondeterminismDetector {
       if (before == State.PROBING) {
         probe(subject, trap);
         return subject;
+      } else if (trap == Trap.SWAPS_REFERENCE) {
+        return swaps((AtomicReference<?>) subject, detail);
       } else if (trap == Trap.STREAMS) {
         String doubt = iterationOrder.doubtBehind(detail);
         return doubt == null
@@ -227,6 +235,8 @@ public final class NondeterminismDetector {
         throw ExitGuard.refusal();
       }
       case COMPARES -> compares(subject, detail);
+      case READS_REFERENCE -> freshReads.put(detail, subject);
+      case WRITES_REFERENCE -> writes(subject);
       case READS_STATIC -> readsStatic((String) detail, subject);
       case WRITES_STATIC -> writesStatic((String) subject);
       case FILLS -> iterationOrder.fills(subject, detail);
@@ -262,7 +272,7 @@ public final class NondeterminismDetector {
       case REFLECTS -> reflects(subject);
       case USES_CLASS -> uses((Class<?>) subject, (String) detail);
       case MAKES_THREAD -> throw new AssertionError("a new thread is only marked");
-      case STREAMS -> throw new AssertionError("a stream is replaced, not judged");
+      case STREAMS, SWAPS_REFERENCE -> throw new AssertionError("its subject is replaced");
     }
   }
 
@@ -285,6 +295,16 @@ public final class NondeterminismDetector {
               + " with ==, and not by equals",
           stack -> !isInitializing(stack));
     }
+  }
+
+  private Object swaps(AtomicReference<?> reference, Object expectedRead) {
+    boolean harmless = reference == null || freshReads.get(expectedRead) == reference;
+    writes(reference);
+    return harmless ? null : reference.get();
+  }
+
+  private void writes(Object reference) {
+    freshReads.values().removeIf(it -> it == reference);
   }
 
   private void readsStatic(String field, Object value) {

@@ -4,58 +4,45 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.MethodTypeDesc;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
 
 /**
  * The hooks of one method for what no copy of a state holds: static fields, and the identity of
  * values. It is given the method's elements in order.
  */
 final class StateHooks {
-  private static final Pattern SWAPS = Pattern.compile("(weakC|c)ompareAnd\\w+");
-  private static final Pattern READS = Pattern.compile("get(Plain|Opaque|Acquire)?");
-
-  private final List<Instruction> instructions = new ArrayList<>();
-  private final Map<Label, Integer> places = new HashMap<>();
-  private final HarmlessComparisons harmless;
+  private final MethodCode instructions;
+  private final Callees callees;
+  private final SwapHooks swapHooks;
+  private final boolean definesEquality;
   private int next;
 
-  StateHooks(ClassModel type, MethodModel method) {
-    CodeModel code = method.code().orElse(null);
+  StateHooks(ClassModel type, MethodModel method, ClassLoader loader) {
     // Class files from before records are of general libraries, whose caches are no machine's
     // state.
-    if (code != null
-        && type.majorVersion() >= ClassFile.JAVA_16_VERSION
-        && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)) {
-      for (CodeElement element : code) {
-        if (element instanceof Instruction instruction) {
-          instructions.add(instruction);
-        } else if (element instanceof LabelTarget target) {
-          places.put(target.label(), instructions.size());
-        }
-      }
-    }
-    harmless = new HarmlessComparisons(type, method, instructions, places);
+    boolean watched =
+        method.code().isPresent()
+            && type.majorVersion() >= ClassFile.JAVA_16_VERSION
+            && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME);
+    instructions = new MethodCode(watched ? method.code().orElseThrow() : List.of());
+    callees = new Callees(loader);
+    String name = method.methodName().stringValue() + method.methodType().stringValue();
+    definesEquality = name.equals("equals(Ljava/lang/Object;)Z");
+    swapHooks =
+        new SwapHooks(type.thisClass().asInternalName() + '.' + name, instructions, callees);
   }
 
-  static boolean areNeededIn(ClassModel type) {
+  static boolean areNeededIn(ClassModel type, ClassLoader loader) {
     for (MethodModel method : type.methods()) {
-      var hooks = new StateHooks(type, method);
+      var hooks = new StateHooks(type, method, loader);
       for (int at = 0; at < hooks.instructions.size(); at++) {
-        if (hooks.trapAt(at) != null) {
+        if (!hooks.swapHooks.isEmpty() || hooks.trapAt(at) != null) {
           return true;
         }
       }
@@ -65,14 +52,12 @@ final class StateHooks {
 
   /** Writes the hook that goes before the method's next element, if it has one. */
   void before(CodeBuilder code, CodeElement element) {
-    Trap trap = element instanceof Instruction && !instructions.isEmpty() ? trapAt(next++) : null;
-    if (trap == Trap.COMPARES && element instanceof InvokeInstruction swap) {
-      // Above the reference, the expected value and the new one go the expected and the held one.
-      code.dup_x2().pop().dup2_x1().swap();
-      trap.tellUnlessEnum(
-          code.invokevirtual(
-              swap.owner().asSymbol(), "get", MethodTypeDesc.of(ConstantDescs.CD_Object)));
-    } else if (trap == Trap.COMPARES) {
+    if (!(element instanceof Instruction) || instructions.size() == 0) {
+      return;
+    }
+    swapHooks.before(code, next);
+    Trap trap = trapAt(next++);
+    if (trap == Trap.COMPARES) {
       trap.tellUnlessEnum(code.dup2());
     } else if (trap != null && element instanceof FieldInstruction access) {
       String name =
@@ -89,9 +74,9 @@ final class StateHooks {
     Instruction instruction = instructions.get(at);
     Opcode opcode = instruction.opcode();
     if (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE) {
-      return harmless.include(at) ? null : Trap.COMPARES;
-    } else if (callsAtomicReference(instruction, SWAPS)) {
-      return followsARead(at) ? null : Trap.COMPARES;
+      return isOwnShortcut(at) || SymbolicRun.isHarmless(instructions, callees, at)
+          ? null
+          : Trap.COMPARES;
     } else if (opcode == Opcode.PUTSTATIC) {
       return isUsers((FieldInstruction) instruction) ? Trap.WRITES_STATIC : null;
     }
@@ -103,20 +88,14 @@ final class StateHooks {
         : null;
   }
 
-  private static boolean callsAtomicReference(Instruction instruction, Pattern names) {
-    return instruction instanceof InvokeInstruction call
-        && call.owner().name().equalsString("java/util/concurrent/atomic/AtomicReference")
-        && names.matcher(call.name().stringValue()).matches();
-  }
-
-  /** A method that has read a reference is taken to expect the very object that it read. */
-  private boolean followsARead(int swap) {
-    for (Instruction earlier : instructions.subList(0, swap)) {
-      if (callsAtomicReference(earlier, READS)) {
-        return true;
-      }
-    }
-    return false;
+  /** Whatever follows {@code this == other} in {@code equals} is true of equal values. */
+  private boolean isOwnShortcut(int comparison) {
+    return definesEquality
+        && comparison >= 2
+        && EnumSet.of(
+                instructions.get(comparison - 2).opcode(),
+                instructions.get(comparison - 1).opcode())
+            .equals(EnumSet.of(Opcode.ALOAD_0, Opcode.ALOAD_1));
   }
 
   /** Compilers and coverage tools mark their own fields with a dollar sign. */

@@ -47,6 +47,15 @@ enum Trap {
   MAKES_THREAD,
   /** User code compares the subject and the detail, which may be values, with {@code ==}. */
   COMPARES,
+  /** It reads the subject, an atomic reference, for a swap. The detail names this read. */
+  READS_REFERENCE,
+  /** It writes the subject, an atomic reference. */
+  WRITES_REFERENCE,
+  /**
+   * It swaps the subject, and expects the result of the read that the detail names. The hook
+   * returns what is held, unless that is sure to be this very result.
+   */
+  SWAPS_REFERENCE,
   /** User code has read the subject from the static field that the detail names. */
   READS_STATIC,
   /** It writes the static field that the subject names. */

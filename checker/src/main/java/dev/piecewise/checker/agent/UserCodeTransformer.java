@@ -37,7 +37,9 @@ final class UserCodeTransformer implements ClassFileTransformer {
     }
     try {
       ClassModel type = MethodEdit.CLASS_FILES.parse(bytes);
-      return survey(type) ? MethodEdit.apply(type, method -> editOf(type, method)) : null;
+      return survey(type, loader)
+          ? MethodEdit.apply(type, method -> editOf(type, method, loader))
+          : null;
     } catch (RuntimeException e) {
       // The JVM would drop this in silence.
       System.err.println("The checker cannot watch " + name + " for nondeterminism: " + e);
@@ -47,11 +49,19 @@ final class UserCodeTransformer implements ClassFileTransformer {
 
   /** For a class that is loaded already. To retransform one costs far more than to read it. */
   static boolean mayChange(Class<?> type) {
-    return classFileOf(type).map(UserCodeTransformer::survey).orElse(true);
+    return classFileOf(type).map(it -> survey(it, type.getClassLoader())).orElse(true);
   }
 
   static Optional<ClassModel> classFileOf(Class<?> type) {
-    try (InputStream in = type.getResourceAsStream('/' + CodeOrigin.nameOf(type) + ".class")) {
+    return parse(type.getResourceAsStream('/' + CodeOrigin.nameOf(type) + ".class"));
+  }
+
+  static Optional<ClassModel> classFileOf(String name, ClassLoader loader) {
+    return parse(loader.getResourceAsStream(name + ".class"));
+  }
+
+  private static Optional<ClassModel> parse(InputStream in) {
+    try (in) {
       return in == null
           ? Optional.empty()
           : Optional.of(MethodEdit.CLASS_FILES.parse(in.readAllBytes()));
@@ -61,7 +71,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
   }
 
   /** Notes what others need to know of a class, and returns whether it may need hooks. */
-  private static boolean survey(ClassModel type) {
+  private static boolean survey(ClassModel type, ClassLoader loader) {
     String name = type.thisClass().asInternalName();
     IdentityHashes.noteRecord(type);
     boolean calls = false;
@@ -73,7 +83,9 @@ final class UserCodeTransformer implements ClassFileTransformer {
         calls = calls || kindOf(method) != JdkCalls.PURE;
       }
     }
-    return StaticInitializers.noteClass(name, fields) || calls || StateHooks.areNeededIn(type);
+    return StaticInitializers.noteClass(name, fields)
+        || calls
+        || StateHooks.areNeededIn(type, loader);
   }
 
   private static JdkCalls kindOf(MemberRefEntry method) {
@@ -81,14 +93,14 @@ final class UserCodeTransformer implements ClassFileTransformer {
         method.owner().asInternalName(), method.name().stringValue(), method.type().stringValue());
   }
 
-  private static MethodEdit editOf(ClassModel type, MethodModel method) {
+  private static MethodEdit editOf(ClassModel type, MethodModel method, ClassLoader loader) {
     // Older class files cannot load a class as a constant.
     boolean namesClasses = type.majorVersion() >= ClassFile.JAVA_5_VERSION;
     boolean atEntry =
         namesClasses
             && !method.methodName().equalsString(ConstantDescs.CLASS_INIT_NAME)
             && StaticInitializers.watchesClass(type.thisClass().asInternalName());
-    var stateHooks = new StateHooks(type, method);
+    var stateHooks = new StateHooks(type, method, loader);
     return new MethodEdit() {
       @Override
       public void atStart(CodeBuilder code) {
@@ -121,7 +133,7 @@ final class UserCodeTransformer implements ClassFileTransformer {
     String owner = call.owner().asInternalName();
     String label = kind == JdkCalls.PURE ? "" : JdkCalls.label(owner, call.name().stringValue());
     switch (kind) {
-      case PURE, REFLECTION -> {}
+      case PURE, REFLECTION, ATOMIC_WRITE -> {}
       case VOLATILE -> Trap.CALLS_VOLATILE.tell(code.ldc(label));
       case VOLATILE_IF_TRUE -> {
         var boxing = MethodTypeDesc.of(ConstantDescs.CD_Boolean, ConstantDescs.CD_boolean);

@@ -16,16 +16,10 @@ public final class StaticState implements StaticUses {
   private record FirstSight(Object value, ReachableContents contents) {}
 
   /**
-   * A change may be undone before the search ends, so each handler's reads compare too, up to this
-   * size.
+   * A change may be undone before the search ends, so a handler's reads compare too. The first
+   * shows whatever another handler has left. The rest may show a scratch table.
    */
-  private static final int MOST_PARTS_FOR_EACH_HANDLER = 256;
-
-  /** The first shows whatever another handler has left. The rest may show a scratch table. */
   private static final int READS_COMPARED_IN_A_HANDLER = 4;
-
-  /** A larger field is compared at its first reads, and then as seldom as it is large. */
-  private static final int PARTS_FOR_FIRST_READS = 20_000;
 
   private static final String CHANGED =
       "static state has changed, which all nodes and runs share: ";
@@ -35,35 +29,21 @@ public final class StaticState implements StaticUses {
   private static final Map<String, FirstSight> FIRST_SIGHTS = new ConcurrentHashMap<>();
   private static final Set<String> CHANGED_FIELDS = ConcurrentHashMap.newKeySet();
 
-  /** A field that this search uses. Threads may lose counts, which only shifts a comparison. */
-  private static final class Use {
-    /** Zero if its contents need no comparing. */
-    private final int parts;
-
-    private long reads;
-
-    Use(int parts) {
-      this.parts = parts;
-    }
-
-    boolean comparesThisRead(String field) {
-      return parts <= MOST_PARTS_FOR_EACH_HANDLER
-          ? parts > 0 && NondeterminismDetector.countRead(field) <= READS_COMPARED_IN_A_HANDLER
-          : ++reads * parts <= PARTS_FOR_FIRST_READS || reads % parts == 0;
-    }
-  }
-
-  private final Map<String, Use> used = new ConcurrentHashMap<>();
+  /** The fields that this search uses, and whether their contents need comparing. */
+  private final Map<String, Boolean> used = new ConcurrentHashMap<>();
 
   StaticState() {}
 
   @Override
   public boolean readAgain(String field) {
-    Use use = used.get(field);
-    if (use != null && use.comparesThisRead(field) && hasChanged(field)) {
-      used.put(field, new Use(0));
+    Boolean compares = used.get(field);
+    if (compares != null
+        && compares
+        && NondeterminismDetector.countRead(field) <= READS_COMPARED_IN_A_HANDLER
+        && hasChanged(field)) {
+      used.put(field, false);
     }
-    return use != null;
+    return compares != null;
   }
 
   @Override
@@ -75,14 +55,13 @@ public final class StaticState implements StaticUses {
           new FirstSight(value, new ReachableContents(value)),
           (first, now) -> first.value == value ? first : now);
     }
-    ReachableContents contents = FIRST_SIGHTS.get(field).contents;
-    used.putIfAbsent(field, new Use(contents.mayChange() ? contents.size() : 0));
+    used.putIfAbsent(field, FIRST_SIGHTS.get(field).contents.mayChange() && !hasChanged(field));
   }
 
   @Override
   public void written(String field) {
     CHANGED_FIELDS.add(field);
-    used.putIfAbsent(field, new Use(0));
+    used.putIfAbsent(field, false);
   }
 
   /** Why the search cannot pass, if any of them has changed. */
@@ -96,9 +75,7 @@ public final class StaticState implements StaticUses {
 
   private static boolean hasChanged(String field) {
     FirstSight first = FIRST_SIGHTS.get(field);
-    if (!CHANGED_FIELDS.contains(field)
-        && first.contents.mayChange()
-        && !first.contents.isSameAs(new ReachableContents(first.value))) {
+    if (!CHANGED_FIELDS.contains(field) && first.contents.hasChanged()) {
       CHANGED_FIELDS.add(field);
     }
     return CHANGED_FIELDS.contains(field);

@@ -6,10 +6,13 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,46 +33,80 @@ public final class ReachableContents {
         }
       };
 
-  private final List<Object> tokens = new ArrayList<>();
-  private boolean mayChange;
+  /** An object that can change, and what it held at first. A primitive array has its copy. */
+  private record Holder(Object object, List<Object> parts) {}
+
+  private final List<Holder> holders = new ArrayList<>();
 
   public ReachableContents(Object root) {
-    var parts = new ArrayList<>();
-    parts.add(root);
-    var places = new IdentityHashMap<Object, Integer>();
-    for (int at = 0; at < parts.size(); at++) {
-      Object part = parts.get(at);
-      if (part == null
-          || (ClassLayout.of(part).kind == ClassLayout.Kind.ATOM && !(part instanceof Enum<?>))) {
-        tokens.add(part);
-      } else if (places.putIfAbsent(part, at) != null) {
-        tokens.add(new ObjectSnapshot.Again(places.get(part)));
-      } else {
-        tokens.add(part instanceof Enum<?> ? part : part.getClass());
-        try {
-          addParts(part, parts);
-        } catch (RuntimeException | IllegalAccessException e) {
-          tokens.add(e.getClass()); // Another thread may be changing it.
+    var reached = new ArrayList<>();
+    reached.add(root);
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    while (!reached.isEmpty()) {
+      Object object = reached.removeLast();
+      if (hasParts(object) && seen.add(object)) {
+        if (isPrimitiveArray(object)) {
+          holders.add(new Holder(object, List.of(copyOf(object))));
+          continue;
         }
-        tokens.add(parts.size());
+        List<Object> parts = partsOf(object);
+        reached.addAll(parts);
+        if (isMutable(object)) {
+          holders.add(new Holder(object, parts));
+        }
       }
     }
   }
 
-  private void addParts(Object object, List<Object> parts) throws IllegalAccessException {
+  private static boolean hasParts(Object object) {
+    return object != null
+        && switch (ClassLayout.of(object).kind) {
+          case ATOM -> object instanceof Enum<?>;
+          case LOGGER -> false;
+          default -> true;
+        };
+  }
+
+  private static boolean isPrimitiveArray(Object object) {
+    return object.getClass().isArray() && !(object instanceof Object[]);
+  }
+
+  private static Object copyOf(Object array) {
+    int length = Array.getLength(array);
+    Object copy = Array.newInstance(array.getClass().componentType(), length);
+    System.arraycopy(array, 0, copy, 0, length);
+    return copy;
+  }
+
+  private static boolean isUsers(Object object) {
+    return object.getClass().getClassLoader() != null && !object.getClass().isArray();
+  }
+
+  private static boolean isMutable(Object object) {
+    return isUsers(object)
+        ? FIELDS.get(object.getClass()).stream()
+            .anyMatch(it -> !Modifier.isFinal(it.getModifiers()))
+        : ClassLayout.of(object).isMutable();
+  }
+
+  private static List<Object> partsOf(Object object) {
+    var parts = new ArrayList<>();
+    try {
+      addParts(object, parts);
+    } catch (RuntimeException | IllegalAccessException e) {
+      parts.add(e.getClass()); // Another thread may be changing it.
+    }
+    return parts;
+  }
+
+  private static void addParts(Object object, List<Object> parts) throws IllegalAccessException {
     ClassLayout layout = ClassLayout.of(object);
-    if (layout.kind == ClassLayout.Kind.LOGGER) {
-      return;
-    }
-    if (layout.type.getClassLoader() != null && !layout.type.isArray()) {
-      addFields(object, parts);
-      return;
-    }
-    mayChange |= layout.isMutable();
-    if (layout.type.isArray()) {
-      for (int at = 0; at < Array.getLength(object); at++) {
-        parts.add(Array.get(object, at));
+    if (isUsers(object)) {
+      for (Field field : FIELDS.get(object.getClass())) {
+        parts.add(field.get(object));
       }
+    } else if (object instanceof Object[] elements) {
+      parts.addAll(Arrays.asList(elements));
     } else if (object instanceof Map<?, ?> map) {
       parts.addAll(map.keySet());
       parts.addAll(map.values());
@@ -84,27 +121,33 @@ public final class ReachableContents {
     }
   }
 
-  private void addFields(Object object, List<Object> parts) throws IllegalAccessException {
-    for (Field field : FIELDS.get(object.getClass())) {
-      mayChange |= !Modifier.isFinal(field.getModifiers());
-      parts.add(field.get(object));
-    }
-  }
-
   private static boolean cachesHashCode(Field field) {
     return field.getType() == int.class && field.getName().matches("(?i).*hash(code)?");
   }
 
   public boolean mayChange() {
-    return mayChange;
+    return !holders.isEmpty();
   }
 
-  /** How much work it was to list. */
-  public int size() {
-    return tokens.size();
+  public boolean hasChanged() {
+    return !holders.stream().allMatch(ReachableContents::isUnchanged);
   }
 
-  public boolean isSameAs(ReachableContents other) {
-    return tokens.equals(other.tokens);
+  private static boolean isUnchanged(Holder holder) {
+    if (isPrimitiveArray(holder.object)) {
+      return Objects.deepEquals(holder.object, holder.parts.getFirst());
+    }
+    List<Object> now = partsOf(holder.object);
+    boolean same = now.size() == holder.parts.size();
+    for (int at = 0; same && at < now.size(); at++) {
+      same = isSame(holder.parts.get(at), now.get(at));
+    }
+    return same;
+  }
+
+  /** Boxes and the entries of a view are made anew at each listing. */
+  private static boolean isSame(Object first, Object now) {
+    return first == now
+        || ((Values.lacksIdentity(first) || first instanceof Map.Entry<?, ?>) && first.equals(now));
   }
 }
