@@ -20,3 +20,5 @@ The store's own model of a shard was refused at once, in 26 checks: `VoteCommuta
 
 **The rest of B366.** `if (next != current) current = next;` is allowed, since either way ends in the same state (`aComparisonMaySaveAnAssignmentButNothingElse`). With anything more in its body it is still refused, even if the code is right.
 Running such a handler both ways would not help: the ways differ, and a copy cannot tell which is real.
+Nor can it be allowed when the operands are one object in the run at hand: a copy makes one object of equal values too, which is B308 itself.
+It would take following each value's origin through calls, as through the `max` of `testing/known-issues/scripts/checker/harmless-identity-test-is-refused.py`. `SymbolicRun` stays within one method.

@@ -14,7 +14,9 @@
 
 **What a second independent test found (B357 to B359, and B363 to B365).** The first fix compared snapshots, and skipped enums. It missed a table in an enum, one beside a lock, and one that was cleared again. It overflowed the stack on a deep constant, ran a record's constructor inside a handler, and refused a cached hash code. `ReachableContents` replaces the snapshots, and the first reads compare too.
 
-**Two holes that were left.** A table that was filled and cleared after its first 200 reads passed. A field that can change, and began with at most 256 parts, is now compared at every read. The store has two.
-A larger one is compared as seldom as it is large, so a change to it that is soon undone can still be missed: to compare a ring of 4,096 tokens at each read would stop a search.
+**Two holes that were left.** A table that was filled and cleared after its first 200 reads passed. A field that can change is now compared at each handler's first reads.
 And an exit on another thread ended `check` with its code. `ExitGuard` stops it on the threads that checked code has made, and on those of fork-join pools. To stop it on all threads would keep a test runner from ending its own JVM.
 The tests are `howeverLateThatHappens` and `anExitOnAnotherThreadIsStoppedAndIsNoPass`.
+
+**Large fields.** At first one of over 256 parts was compared only as seldom as it was large, so a note that one step left and the next took out passed. Size no longer matters.
+To afford that, `ReachableContents` keeps only the objects that can change, and compares a primitive array as a whole. Each handler that reads a large mutable table still pays for a walk through it. The test is `andHoweverLargeTheTableIs`.

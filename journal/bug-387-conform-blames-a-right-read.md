@@ -11,4 +11,6 @@ The recording was not kept, so the cause is from the message and the code. It ma
 
 **Fix.** In the model, an untold part does not count what a member hears for another part. A real leader that has to hold a vote back tells its own, so that reads wait.
 
+**Cost.** While a leader verifies a sender's recovery point, reads of that attempt's keys wait for its decision. That was not measured. No message or format changed.
+
 **Tests.** `SiblingsRecordingTest` gave the same message before the fix. `LateVoteTest.aReportThatHasToWaitEndsTheDelayOfItsOwnVote` has the second case.

@@ -8,4 +8,6 @@
 
 **Fix.** It names each other plan, the checks that it lacks, and the command that runs them. The verdict stays that of the checks that ran, and `plans` in the JSON never listed such a plan.
 
+**Cost.** A note in the output for each such plan. No search takes longer.
+
 **Test.** `UnverifiedPlansTest`.

@@ -8,4 +8,6 @@
 
 **Fix.** Its static initializer prints it.
 
+**Cost.** None: the news is still printed once.
+
 **Test.** `ProbeTest`.
