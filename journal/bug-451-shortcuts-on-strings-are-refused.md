@@ -6,8 +6,10 @@
 
 **Cause.** A comparator was known only by its method's name, and an operand only if it had no assignment, constant, index or argument. That showed once `==` on strings was watched (B308).
 
-**Fix.** `HarmlessComparisons` knows the methods of which their class makes a `Comparator`, those operands, and shortcuts before `equalsIgnoreCase` and `compareTo`.
+**A failed attempt.** Each method of which its class made a `Comparator` was trusted. That passed a comparator that told equal values apart.
 
-**Cost.** A lambda comparator is trusted, as a named one was.
+**Fix.** The proof of [B452](bug-452-any-equals-made-a-shortcut.md) covers those operands and comparators, whatever their names.
+
+**Cost.** That of B452.
 
 **Test.** `IdentityTest.aComparatorMayBeALambda` and `theUsualShortcutsAreAllowed`.

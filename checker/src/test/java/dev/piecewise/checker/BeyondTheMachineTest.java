@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +150,35 @@ class BeyondTheMachineTest {
   @Test
   void andHoweverLargeTheTableIs() {
     assertNamed(between(NoteLeaver::new, Idle::new), "NoteLeaver.SLOTS");
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  static final class Table extends TreeMap<String, String> {}
+
+  private static final Table INHERITED = new Table();
+  private static final ByteBuffer BUFFER = ByteBuffer.allocate(8);
+  private static final LongAdder ADDER = new LongAdder();
+
+  @Test
+  void soAreASubclassOfAMapABufferAndAnAdder() {
+    assertNamed(doing(() -> INHERITED.put("k", "v")), "INHERITED");
+    assertNamed(doing(() -> BUFFER.putLong(0, 7)), "BUFFER");
+    assertNamed(doing(() -> ADDER.add(2)), "ADDER");
+  }
+
+  static final class Flusher extends Thread {}
+
+  private static void handTo(Executor executor) {
+    executor.execute(() -> {});
+  }
+
+  @Test
+  void workForAnotherThreadIsAViolationWhateverTheCallIsNamed() {
+    assertThat(violationOf(doing(() -> new Flusher().start())).promise()).contains("Thread.start");
+    assertThat(violationOf(doing(() -> handTo(ForkJoinPool.commonPool()))).promise())
+        .contains("ForkJoinPool.execute");
+    assertThat(violationOf(doing(() -> ForkJoinTask.adapt(() -> {}).fork().join())).promise())
+        .contains("ForkJoinTask.fork");
   }
 
   static final class Link {

@@ -14,6 +14,7 @@ import dev.piecewise.machine.Require;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -416,7 +417,7 @@ class IdentityTest {
             (a, b) -> {
               var held = new AtomicReference<>(a);
               String seen = held.get();
-              Optional.of(b).ifPresent(held::set);
+              List.of(b).forEach(held::set);
               return held.compareAndSet(seen, "next");
             },
             (a, b) -> {
@@ -455,6 +456,12 @@ class IdentityTest {
               } while (!held.compareAndSet(seen, new Attempt(seen.key() + b)));
               return held.compareAndSet(held.get(), seen);
             }));
+  }
+
+  @Test
+  void anIdentityMapMayNotHoldValues() {
+    Check check = busThat(_ -> new IdentityHashMap<Object, Integer>().put(new Attempt("k"), 1));
+    assertThat(violationOf(check).promise()).contains("of Attempt in an IdentityHashMap");
   }
 
   @Test

@@ -73,6 +73,11 @@ final class JdkTransformer implements ClassFileTransformer {
           view("IdentityHashMap", "KeySet", "this$0", "toArray"),
           view("IdentityHashMap", "Values", "this$0", "toArray"),
           view("IdentityHashMap", "EntrySet", "this$0", "toArray"),
+          new Hook(
+              "java/util/IdentityHashMap",
+              "(get|put|remove|contains(Key|Value))\\(",
+              false,
+              code -> Trap.LOOKS_UP_IDENTITY.tell(code.aload(1))),
           onThis("util/WeakHashMap", WALKS, Trap.ITERATES),
           iterator("WeakHashMap$HashIterator"),
           iterator("WeakHashMap$WeakHashMapSpliterator"),
@@ -117,6 +122,14 @@ final class JdkTransformer implements ClassFileTransformer {
           onThis("util/Random", "setSeed", Trap.SEEDS),
           onThis("util/Random", "next\\(", Trap.DRAWS),
           reads("security/SecureRandom", "nextBytes|generateSeed"),
+          // A call site may name only a subclass or an interface of these.
+          reads("lang/Thread", "start\\("),
+          reads("lang/VirtualThread", "start\\("),
+          reads("util/Collection", "parallelStream"),
+          reads("util/concurrent/ForkJoinTask", "fork\\("),
+          reads("util/concurrent/ForkJoinPool", "poolSubmit"),
+          reads("util/concurrent/ThreadPoolExecutor", "execute"),
+          reads("util/concurrent/ScheduledThreadPoolExecutor", "delayedExecute"),
           reads("time/Clock", "currentInstant"),
           reads("time/Clock$SystemClock", "millis"),
           reads("time/Clock$SystemInstantSource", "millis"));

@@ -234,7 +234,8 @@ public final class NondeterminismDetector {
         report("ends the JVM", _ -> true);
         throw ExitGuard.refusal();
       }
-      case COMPARES -> compares(subject, detail);
+      case COMPARES -> compares(subject, detail, "with ==");
+      case LOOKS_UP_IDENTITY -> compares(subject, subject, "in an IdentityHashMap");
       case READS_REFERENCE -> freshReads.put(detail, subject);
       case WRITES_REFERENCE -> writes(subject);
       case READS_STATIC -> readsStatic((String) detail, subject);
@@ -282,7 +283,7 @@ public final class NondeterminismDetector {
   }
 
   /** Copies of states do not keep apart equal values, nor together the uses of one. */
-  private void compares(Object one, Object other) {
+  private void compares(Object one, Object other, String how) {
     if (staticUses() != null
         && ((WatchedThread) Thread.currentThread()).lacksIdentity(one)
         && ((WatchedThread) Thread.currentThread()).lacksIdentity(other)
@@ -292,7 +293,9 @@ public final class NondeterminismDetector {
               + (one instanceof Collection<?> || one instanceof Map<?, ?>
                   ? "an immutable collection"
                   : one.getClass().getSimpleName())
-              + " with ==, and not by equals",
+              + " "
+              + how
+              + ", and not by equals",
           stack -> !isInitializing(stack));
     }
   }

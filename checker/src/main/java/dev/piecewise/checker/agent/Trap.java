@@ -32,7 +32,7 @@ enum Trap {
   SEEDS,
   /** The subject, a generator, is asked for a number. */
   DRAWS,
-  /** The JDK reads a clock or entropy. */
+  /** The JDK reads a clock or entropy, or hands work to another thread. */
   READS_IN_THE_JDK,
   /**
    * User code calls the method that the subject names, which is {@link JdkCalls#VOLATILE} unless
@@ -47,6 +47,8 @@ enum Trap {
   MAKES_THREAD,
   /** User code compares the subject and the detail, which may be values, with {@code ==}. */
   COMPARES,
+  /** An identity map looks for the subject, which may be a value. */
+  LOOKS_UP_IDENTITY,
   /** It reads the subject, an atomic reference, for a swap. The detail names this read. */
   READS_REFERENCE,
   /** It writes the subject, an atomic reference. */

@@ -1,8 +1,10 @@
 package dev.piecewise.checker.value;
 
+import dev.piecewise.checker.agent.Agent;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -13,20 +15,38 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /**
  * What an object leads to, only so as to tell later whether that has changed. Unlike an {@link
  * ObjectSnapshot} it takes any graph, of any depth, and calls no constructor.
  */
 public final class ReachableContents {
+  /** Other classes of the JDK fill caches, or lead to the whole JVM. Containers are listed. */
+  private static final Pattern READ_BY_FIELDS =
+      Pattern.compile(
+          "java\\.(nio\\.\\w*Buffer\\w*|io\\.(ByteArray|CharArray|String)\\w+"
+              + "|lang\\.AbstractStringBuilder"
+              + "|util\\.(StringJoiner|SplittableRandom|\\w+SummaryStatistics|zip\\.\\w+32C?"
+              + "|concurrent\\.(atomic\\..+|Semaphore|CountDownLatch|CompletableFuture"
+              + "|locks\\.AbstractQueuedSynchronizer)))|jdk\\.internal\\.random\\..+");
+
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
-          return Stream.<Class<?>>iterate(
-                  type, it -> it.getClassLoader() != null, Class::getSuperclass)
-              .flatMap(it -> Stream.of(it.getDeclaredFields()))
+          var fields = new ArrayList<Field>();
+          for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+            if (each.getClassLoader() != null) {
+              fields.addAll(List.of(each.getDeclaredFields()));
+            } else if (JdkTypes.isPlainObject(each)
+                || JdkTypes.isFunction(each)
+                || READ_BY_FIELDS.matcher(each.getName()).matches()) {
+              Agent.open(each);
+              fields.addAll(List.of(each.getDeclaredFields()));
+            }
+          }
+          return fields.stream()
               .filter(field -> !Modifier.isStatic(field.getModifiers()) && !cachesHashCode(field))
               .filter(Field::trySetAccessible)
               .toList();
@@ -78,8 +98,14 @@ public final class ReachableContents {
     return copy;
   }
 
+  /** Whether it is of the user's classes, and inherits no contents from a container of the JDK. */
   private static boolean isUsers(Object object) {
-    return object.getClass().getClassLoader() != null && !object.getClass().isArray();
+    Class<?> base = object.getClass();
+    while (base.getClassLoader() != null && !base.isArray()) {
+      base = base.getSuperclass();
+    }
+    return base != object.getClass()
+        && (base == Object.class || Modifier.isAbstract(base.getModifiers()));
   }
 
   private static boolean isMutable(Object object) {
@@ -100,12 +126,13 @@ public final class ReachableContents {
   }
 
   private static void addParts(Object object, List<Object> parts) throws IllegalAccessException {
-    ClassLayout layout = ClassLayout.of(object);
+    for (Field field : FIELDS.get(object.getClass())) {
+      parts.add(field.get(object));
+    }
     if (isUsers(object)) {
-      for (Field field : FIELDS.get(object.getClass())) {
-        parts.add(field.get(object));
-      }
-    } else if (object instanceof Object[] elements) {
+      return;
+    }
+    if (object instanceof Object[] elements) {
       parts.addAll(Arrays.asList(elements));
     } else if (object instanceof Map<?, ?> map) {
       parts.addAll(map.keySet());
@@ -114,10 +141,10 @@ public final class ReachableContents {
       parts.addAll(elements);
     } else if (object instanceof Optional<?> optional) {
       parts.add(optional.orElse(null));
-    } else if (layout.kind == ClassLayout.Kind.CLONEABLE) {
+    } else if (object instanceof ByteBuffer buffer && buffer.isDirect()) {
+      parts.add(buffer.duplicate().clear().hashCode());
+    } else if (ClassLayout.of(object).kind == ClassLayout.Kind.CLONEABLE) {
       parts.add(object.toString());
-    } else if (layout.fields.length > 0) {
-      parts.addAll(Arrays.asList(layout.read(object)));
     }
   }
 
