@@ -8,6 +8,8 @@
 
 **Fix.** On a shard that may have lost writes, a no counts only once its table has it. Only committed entries get there.
 
+**A failed attempt** only skipped the no. A decline holds keys too, and that row still made the attempt look kept.
+
 **Rejected.** Letting another shard's history overrule the no. A transaction without an id leaves no history.
 
 **Cost.** An attempt that was really refused in the unapplied end of that log is listed as `UNCERTAIN`, just as if the survivor had lacked the entry.

@@ -171,7 +171,13 @@ final class Losses {
         forgottenBelow =
             Math.max(
                 forgottenBelow,
-                read(source.get(), _ -> leastStamp, AttemptEvidence.FROM_IDS, thinned, reader));
+                read(
+                    source.get(),
+                    _ -> leastStamp,
+                    AttemptEvidence.FROM_IDS,
+                    thinned,
+                    reader,
+                    _ -> {}));
       }
     }
     search.passOnUnlisted();
@@ -267,6 +273,7 @@ final class Losses {
 
   private Kept keptBy(Damaged shard) {
     var votes = new HashSet<AttemptId>();
+    var unconfirmed = new HashSet<AttemptId>();
     Consumer<Sign> reader =
         sign -> {
           // A shard that serves may have refused an attempt since it lost its yes.
@@ -279,8 +286,17 @@ final class Losses {
         shard
             .source()
             .map(
-                it -> read(it, forgotten -> forgotten, AttemptEvidence.FROM_VOTES, thinned, reader))
+                it ->
+                    read(
+                        it,
+                        forgotten -> forgotten,
+                        AttemptEvidence.FROM_VOTES,
+                        thinned,
+                        reader,
+                        unconfirmed::add))
             .orElse(0L);
+    // A decline holds keys too.
+    votes.removeAll(unconfirmed);
     return new Kept(forgottenBelow, thinned, votes);
   }
 
@@ -295,7 +311,8 @@ final class Losses {
       LongUnaryOperator leastStampGiven,
       String firstRow,
       Set<CollectedRange> thinned,
-      Consumer<Sign> reader) {
+      Consumer<Sign> reader,
+      Consumer<AttemptId> unconfirmedNo) {
     long forgottenBelow = 0;
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
@@ -307,9 +324,13 @@ final class Losses {
                 log
                     ? List.of("LOG", source.shard(), leastStamp, next, source.upTo())
                     : List.of("ROWS", source.shard(), leastStamp, next));
-        page.signs().stream()
-            .filter(sign -> !(sign.kind() == Kind.NO && log && source.mayBeOverruled()))
-            .forEach(reader);
+        for (Sign sign : page.signs()) {
+          if (sign.kind() == Kind.NO && log && source.mayBeOverruled()) {
+            unconfirmedNo.accept(sign.attempt());
+          } else {
+            reader.accept(sign);
+          }
+        }
         forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
         thinned.addAll(page.thinned());
         next = page.next();

@@ -73,6 +73,7 @@ class LossesTest {
   @Test
   void aNoThatMayNotHaveCommittedHidesNothing() {
     show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(1, 5, Kind.KEYS, List.of(0, 10), "x");
     show(1, 5, Kind.NO, List.of());
     show(0, 6, Kind.YES, List.of(0, 20));
     show(2, 6, Kind.NO, List.of());
