@@ -14,4 +14,4 @@
 
 **Cost.** An attempt that was really refused in the unapplied end of that log is listed as `UNCERTAIN`, just as if the survivor had lacked the entry.
 
-**Test.** `LossesTest.aNoThatMayNotHaveCommittedHidesNothing`. The older test of an attempt that never committed now has its no in the table.
+**Test.** `LossesTest.aNoThatMayNotHaveCommittedHidesNothing`. The first programs, which had shown it in four runs of five, passed in five of five. The older test of an attempt that never committed now has its no in the table.
