@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorCipherTest {
   /** B255. */
@@ -27,10 +29,11 @@ class CursorCipherTest {
   }
 
   /** B255. One in 262,144 passes, so ten of these do once in 10^24 runs. */
-  @Test
-  void aCursorOfAnotherSecretNamesNoPlace() {
-    var former = new CursorCipher(ClusterSecret.draw(), true);
-    var cipher = new CursorCipher(ClusterSecret.draw(), true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCursorOfAnotherSecretNamesNoPlace(boolean isCursorKey) {
+    var former = new CursorCipher(ClusterSecret.draw(), isCursorKey);
+    var cipher = new CursorCipher(ClusterSecret.draw(), isCursorKey);
     long accepted =
         new SplittableRandom(0)
             .longs(5_000, 1 << 30, ScanCursors.END)
@@ -48,6 +51,8 @@ class CursorCipherTest {
     for (long plain : new SplittableRandom(0).longs(2_000, 1 << 30, ScanCursors.END).toArray()) {
       assertThat(after.reveal(before.hide(0, plain))).isEqualTo(KeyRanges.LOST);
       assertThat(before.reveal(after.hide(0, plain))).isEqualTo(KeyRanges.LOST);
+      assertThat(before.hide(0, plain)).isGreaterThanOrEqualTo(ScanCursors.END);
+      assertThat(before.reveal(plain)).isEqualTo(KeyRanges.LOST);
       long asJavaScriptPrints =
           BigDecimal.valueOf((double) after.hide(plain - 1, plain)).longValue();
       assertThat(after.reveal(asJavaScriptPrints)).isEqualTo(plain);
