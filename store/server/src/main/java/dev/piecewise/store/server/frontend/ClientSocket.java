@@ -124,6 +124,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean isEvicted;
   private final CompletableFuture<Void> evictionEnded = new CompletableFuture<>();
 
+  /** Null unless the client was evicted inside MULTI or WATCH. It takes all further requests. */
+  private EvictedTransaction evictedTransaction;
+
   /** Null unless the node has ended the input where a pipeline may have been under way. */
   private PipelineCut cut;
 
@@ -192,7 +195,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Unlike the limits, this holds in the middle of a read too. */
   private boolean takesRequests() {
-    return !saidGoodbye && !requestBacklog.endsInBarrier();
+    return !saidGoodbye
+        && (evictedTransaction == null
+            ? !requestBacklog.endsInBarrier()
+            : requestBacklog.isEmpty());
   }
 
   /**
@@ -215,7 +221,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean wantsInput() {
     if (isEvicted || tellsOfACut()) {
-      return saidGoodbye && !inputEnded;
+      boolean awaitsExec = evictedTransaction != null && unparsedInput.isEmpty();
+      return (saidGoodbye || awaitsExec) && !inputEnded;
     }
     boolean readsAhead =
         (stalledSeconds > 0 && hasRoomToReadAhead())
@@ -283,6 +290,11 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         channel.isWritable() && !timer.needsAllRepliesSoon() ? share.get() : ClientShare.UNLIMITED);
     requestBacklog.nextArrivedAt(since);
     for (RespRequest respRequest; takesRequests() && (respRequest = nextToParse(in)) != null; ) {
+      if (evictedTransaction != null) {
+        evictedTransaction.add(respRequest);
+        saidGoodbye = evictedTransaction.hasEnded();
+        continue;
+      }
       switch (respRequest) {
         case RespRequest.Words(List<Bytes> words) -> {
           ScreenedRequest screened = screen(words, shared.commands().parse(words));
@@ -300,16 +312,15 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         }
         case RespRequest.Oversized(Bytes name, String reason) ->
             addUnreadable(List.of(name), CommandTable.refuse(name, RespReply.error(reason)));
-        case RespRequest.Malformed(String reason) ->
-            addUnreadable(
-                List.of(), new ParsedRequest.Goodbye(RespReply.error("Protocol error: " + reason)));
+        case RespRequest.Malformed malformed ->
+            addUnreadable(List.of(), new ParsedRequest.Goodbye(malformed.reply()));
       }
     }
   }
 
   /** Parsing would be most of a refusal's cost, and a backlog comes round ten times a second. */
   private RespRequest nextToParse(ByteBuf in) {
-    if (requestBacklog.isShedding()) {
+    if (evictedTransaction == null && requestBacklog.isShedding()) {
       int[] counts = new int[Refusal.USUAL.size()];
       reader.skipAllOf(
           Refusal.USUAL_COMMANDS,
@@ -377,6 +388,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     library.note(words, screened.request());
     timer.note(words, screened.request());
     requestBacklog.add(screened, bytes);
+    if (requestBacklog.isInsideTransaction()) {
+      timer.noteTransaction();
+    }
     saidGoodbye = screened.request() instanceof ParsedRequest.Goodbye;
   }
 
@@ -450,20 +464,25 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** No line keeps Redisson from resending, so the rest of a batch that has begun is refused. */
   private void dropInput() {
-    if (!saidGoodbye) {
+    if (!saidGoodbye && evictedTransaction == null) {
       if (timer.needsAllRepliesSoon()
           && !unparsedInput.isEmpty()
           && TimedPipeline.mayHaveBegun(unparsedInput.refusalMillis())) {
         return;
       }
-      saidGoodbye = true;
       cut = PipelineCut.MEMORY;
+      if (requestBacklog.isInsideTransaction()) {
+        evictedTransaction = new EvictedTransaction(requestBacklog.isInsideMulti(), library);
+        reader.keepOnlyNames();
+      } else {
+        saidGoodbye = true;
+      }
     }
-    if (!isAllParsed()) {
+    if (saidGoodbye && !isAllParsed()) {
       unparsedInput.clear();
       reader = new RequestReader();
     }
-    if (requestBacklog.isEmpty()) {
+    if (requestBacklog.isEmpty() && unparsedInput.isEmpty()) {
       evictionEnded.complete(null);
     }
   }
@@ -659,6 +678,10 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       answerWhenReady(clientSession.prepare(report, oldest.arrivedMillis));
     } else if (request instanceof ParsedRequest.Admin question) {
       answerWhenReady(ask(question));
+    } else if (evictedTransaction != null && evictedTransaction.hasReplies()) {
+      ByteBuf out = channel.alloc().ioBuffer();
+      evictedTransaction.takeReplies().forEach(reply -> writer.write(reply, out));
+      send(out);
     } else if ((saidGoodbye || (inputEnded && unparsedInput.isEmpty()))
         && requestBacklog.isEmpty()) {
       answeringItself = true;

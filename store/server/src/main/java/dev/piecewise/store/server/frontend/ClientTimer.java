@@ -28,6 +28,7 @@ final class ClientTimer {
 
   private final ClientLibrary library;
   private boolean hasWritten;
+  private boolean hasBegunATransaction;
 
   /** What must still be parsed before the client's write surely goes on, and since when. */
   private long blockingBytes;
@@ -53,15 +54,22 @@ final class ClientTimer {
     hasWritten = hasWritten || (request instanceof Call call && call.isPlainWrite());
   }
 
+  void noteTransaction() {
+    hasBegunATransaction = true;
+  }
+
   /** All that has arrived is answered. */
   void noteCaughtUp(long nowMillis) {
     caughtUpAtMillis = hasCaughtUp ? caughtUpAtMillis : nowMillis;
     hasCaughtUp = true;
   }
 
-  /** Whether a close that leaves it without some replies could make it run writes twice. */
+  /**
+   * Whether a close at the wrong place could make it run writes twice, or outside their MULTI or
+   * WATCH.
+   */
   boolean mayRepeatWrites() {
-    return library.mayResendUnseen() && hasWritten;
+    return library.mayResendUnseen() && (hasWritten || hasBegunATransaction);
   }
 
   /**

@@ -31,11 +31,17 @@ public final class RequestReader {
   /** A longer word is given memory only as it arrives, so a bare header cannot claim a megabyte. */
   private static final int FIRST_WORD_BYTES = 4 << 10;
 
+  /** Enough for any command's name, and for any header. */
+  private static final int NAME_BYTES = 32;
+
+  private static final String NO_MEMORY = "no memory is left for this client";
+
   private static final int NOT_A_LENGTH = Integer.MIN_VALUE;
 
   private final SmallRequest small = new SmallRequest();
-  private byte[] line = new byte[32];
+  private byte[] line = new byte[NAME_BYTES];
   private int lineLength;
+  private boolean keepsOnlyNames;
 
   private List<Bytes> words = new ArrayList<>();
   private int wordsLeft;
@@ -74,6 +80,23 @@ public final class RequestReader {
     }
   }
 
+  /**
+   * Frees its memory and keeps its place. From the current request on, all that it tells reliably
+   * is each one's name, and whether it has arguments.
+   */
+  public void keepOnlyNames() {
+    keepsOnlyNames = true;
+    line = Arrays.copyOf(line, NAME_BYTES);
+    lineLength = Math.min(lineLength, NAME_BYTES);
+    if (!words.isEmpty() || requestBytes > NAME_BYTES) {
+      oversized = NO_MEMORY;
+      words =
+          new ArrayList<>(words.stream().limit(1).filter(it -> it.length() <= NAME_BYTES).toList());
+      word = null;
+      requestBytes = 0;
+    }
+  }
+
   public boolean isBetweenRequests() {
     return wordsLeft == 0 && lineLength == 0;
   }
@@ -99,11 +122,12 @@ public final class RequestReader {
     if (count > MAX_LINE_BYTES - lineLength) {
       return new RespRequest.Malformed("too big inline request");
     }
-    if (lineLength + count > line.length) {
+    int kept = keepsOnlyNames ? Math.min(count, NAME_BYTES - lineLength) : count;
+    if (lineLength + kept > line.length) {
       line = Arrays.copyOf(line, Math.min(MAX_LINE_BYTES, 2 * (lineLength + count)));
     }
-    in.readBytes(line, lineLength, count);
-    lineLength += count;
+    in.readBytes(line, lineLength, kept).skipBytes(count - kept);
+    lineLength += kept;
     if (untilEnd < 0) {
       return null;
     }
@@ -135,7 +159,9 @@ public final class RequestReader {
     if (length < 0) {
       return new RespRequest.Malformed("invalid bulk length");
     }
-    if (oversized == null && words.size() == 1 && wordsLeft >= MAX_WORDS) {
+    if (keepsOnlyNames && (!words.isEmpty() || length > NAME_BYTES)) {
+      oversized = NO_MEMORY;
+    } else if (oversized == null && words.size() == 1 && wordsLeft >= MAX_WORDS) {
       oversized = "request has more than " + MAX_WORDS + " arguments";
     } else if (oversized == null && length > MAX_WORD_BYTES) {
       oversized = "argument is longer than 1 MiB";

@@ -16,5 +16,9 @@ public sealed interface RespRequest {
   record Oversized(Bytes name, String reason) implements RespRequest {}
 
   /** Bytes that are not the protocol. Nothing after them can be trusted. */
-  record Malformed(String reason) implements RespRequest {}
+  record Malformed(String reason) implements RespRequest {
+    public RespReply reply() {
+      return RespReply.error("Protocol error: " + reason);
+    }
+  }
 }

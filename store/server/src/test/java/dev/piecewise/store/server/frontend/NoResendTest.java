@@ -77,6 +77,31 @@ class NoResendTest {
     }
   }
 
+  /** B405. The eviction comes amid a request, and the client then stands still. */
+  @ParameterizedTest
+  @CsvSource({
+    "MULTI;DECR a, INCR b;EXEC, +OK;+QUEUED;+QUEUED;+QUEUED;-REFUSED",
+    "MULTI, UNWATCH;EXEC now;INCR b;DISCARD, +OK;+QUEUED;+QUEUED;+QUEUED;+QUEUED;+OK",
+    "WATCH a, EXEC;MULTI;INCR b;EXEC, +OK;-REFUSED;-ERR;+OK;+QUEUED;-REFUSED",
+    "WATCH a, INCR b;TXN id SET b 1;UNWATCH, +OK;-REFUSED;-REFUSED;-INDOUBT;+OK"
+  })
+  void anEvictionWaitsForTheEndOfATransaction(String before, String after, String replies)
+      throws IOException {
+    try (var door = new Doorstep(folder, 100, 4 << 20)) {
+      Doorstep.Client client = door.connect();
+      client.send("CLIENT SETINFO LIB-NAME Lettuce\r\n").lines(1);
+      client.send(before.replace(";", "\r\n") + "\r\n*17\r\n$4\r\nMSET\r\n");
+      client.send(("$1\r\nn\r\n$1000000\r\n" + PAGE.repeat(20) + "\r\n").repeat(7));
+      Doorstep.Client other = door.connect().send("SET page " + PAGE + "\r\n");
+      assertThat(other.lines(1)).as("its memory is free").containsExactly("+OK");
+      client.send("$1\r\nn\r\n$4\r\nEXEC\r\n" + after.replace(";", "\r\n") + "\r\nQUIT\r\n");
+
+      assertThat(client.in().lines().map(line -> line.split(" ", 2)[0]))
+          .containsExactly(replies.split(";", -1));
+      assertThat(other.send("EXISTS a b n\r\n").lines(1)).containsExactly(":0");
+    }
+  }
+
   /** B402. It reads nothing until it has written all, and gives each write 5 s. */
   @Test
   void redisPyIsNotLeftBlockedBehindItsOwnReplies() throws IOException {

@@ -91,6 +91,27 @@ class RequestReaderTest {
   }
 
   @Test
+  void itKeepsItsPlaceWhereverItBeginsToKeepOnlyNames() {
+    String value = "\r\nEXEC\r\n".repeat(9);
+    String text =
+        ("*3\r\n" + bulk("SET") + bulk(value) + bulk("EXEC") + "*1\r\n" + bulk(value))
+            + ("GET " + "k".repeat(70) + "\r\n*1\r\n" + bulk("EXEC"));
+    for (int at = 0; at < text.length(); at++) {
+      var reader = new RequestReader();
+      var requests = new ArrayList<RespRequest>();
+      ByteBuf all = Unpooled.copiedBuffer(text, ISO_8859_1);
+      for (ByteBuf in : List.of(all.readSlice(at), all)) {
+        for (RespRequest request; (request = reader.next(in)) != null; ) {
+          requests.add(request);
+        }
+        reader.keepOnlyNames();
+        assertThat(reader.heldBytes()).isLessThan(100);
+      }
+      assertThat(requests).hasSize(4).endsWith(words("EXEC")).containsOnlyOnce(words("EXEC"));
+    }
+  }
+
+  @Test
   void randomBytesReadTheSameInAnyPieces() {
     var random = new Random(1);
     List<String> fragments =

@@ -1,0 +1,89 @@
+package dev.piecewise.store.server.frontend;
+
+import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.server.command.ErrorReplies;
+import dev.piecewise.store.server.resp.RespReply;
+import dev.piecewise.store.server.resp.RespRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Answers the rest of the MULTI or WATCH in which a client was evicted, and runs none of it. After
+ * a close, a library would send that rest on a new connection, as single or unguarded commands.
+ */
+final class EvictedTransaction {
+  private static final RespReply WATCH_LOST =
+      new RespReply.Problem(
+          "REFUSED the node had no memory left for this client; send UNWATCH and begin again");
+
+  private final ClientLibrary library;
+  private List<RespReply> replies = new ArrayList<>();
+  private boolean insideMulti;
+  private boolean hasEnded;
+
+  EvictedTransaction(boolean insideMulti, ClientLibrary library) {
+    this.insideMulti = insideMulti;
+    this.library = library;
+  }
+
+  void add(RespRequest request) {
+    replies.add(
+        switch (request) {
+          case RespRequest.Words(List<Bytes> words) ->
+              words.size() == 1
+                  ? replyToBare(nameOf(words.getFirst()))
+                  : replyTo(nameOf(words.getFirst()));
+          case RespRequest.Oversized(Bytes name, _) -> replyTo(nameOf(name));
+          case RespRequest.Malformed malformed -> endWith(malformed.reply());
+        });
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  boolean hasReplies() {
+    return !replies.isEmpty();
+  }
+
+  List<RespReply> takeReplies() {
+    List<RespReply> taken = replies;
+    replies = new ArrayList<>();
+    return taken;
+  }
+
+  private RespReply replyToBare(String name) {
+    return switch (name) {
+      case "multi" -> {
+        RespReply reply = insideMulti ? ErrorReplies.NESTED_MULTI : RespReply.OK;
+        insideMulti = true;
+        yield reply;
+      }
+      case "exec" -> insideMulti ? endWith(ErrorReplies.REFUSED) : ErrorReplies.EXEC_ALONE;
+      case "discard" -> insideMulti ? endWith(RespReply.OK) : ErrorReplies.DISCARD_ALONE;
+      case "unwatch" -> insideMulti ? RespReply.QUEUED : endWith(RespReply.OK);
+      case "quit" -> endWith(RespReply.OK);
+      default -> replyTo(name);
+    };
+  }
+
+  private RespReply replyTo(String name) {
+    return switch (name) {
+      case "watch" -> insideMulti ? ErrorReplies.WATCH_IN_MULTI : WATCH_LOST;
+      case "txn" ->
+          insideMulti ? ErrorReplies.NOT_IN_MULTI : Refusal.OF_A_TRANSACTION.to(library).problem();
+      case "txn.status" -> insideMulti ? ErrorReplies.NOT_IN_MULTI : ErrorReplies.TRY_AGAIN;
+      default -> insideMulti ? RespReply.QUEUED : WATCH_LOST;
+    };
+  }
+
+  private RespReply endWith(RespReply reply) {
+    hasEnded = true;
+    return reply;
+  }
+
+  private static String nameOf(Bytes word) {
+    return word.utf8().toLowerCase(Locale.ROOT);
+  }
+}
