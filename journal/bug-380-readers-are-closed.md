@@ -6,7 +6,7 @@
 
 **Fix.** A library that has sent a plain write is no longer closed without its replies.
 
-- Its unsent replies are *owed*, and no eviction drops them. All that is owed may fill half of the clients' memory. Beyond that, a large reply becomes `-REFUSED`, or `-INDOUBT` for a write.
+- Its unsent replies are *owed*, and no eviction drops them. All that is owed may fill half of the clients' memory. Beyond that and [a reserve](bug-406-stalled-readers-block-the-others.md), a large reply becomes `-REFUSED`, or `-INDOUBT` for a write.
 - If it is evicted for its requests, the node drops those that it has not parsed, refuses those that have not begun, and sends every reply. redis-py then gets [the line on which it gives up](bug-347-stop-reruns-a-long-pipeline.md). The node throws input away until the client closes.
 - While clients hold an eighth of their memory, a library's commands go on only when all its replies have left.
 
@@ -14,8 +14,8 @@ With redis-py 7.4, nothing ran twice among 400 readers of 20 MB each, or among 1
 
 **What failed.** The last rule alone, which was the first fix. It moved the limit from ten readers to some 150.
 
-**Cost.** On a crowded node, large replies go in steps of about 1 MiB. While some 150 such clients leave large replies unread, those of the others are refused.
+**Cost.** On a crowded node, large replies go in steps of about 1 MiB. While some 30 such clients leave replies of 8 MB unread, the largest of the others are refused.
 
-**What remains.** Memory is finite, and refusals take some. If unread small replies fill a further 128 MiB at the default heap, beyond what the kernel holds, a client that adds to them is closed. An eviction inside `MULTI` or `WATCH` still ends them, as a crash does. Neither was reached with a stock client.
+**What remains.** Memory is finite, and refusals take some. If unread small replies fill a further 128 MiB at the default heap, beyond what the kernel holds, a client that adds to them is closed. That was not reached with a stock client. An eviction inside `MULTI` was, and is [B405](bug-405-eviction-runs-half-a-multi.md).
 
 **Tests.** `NoResendTest.norAreLargeRepliesForACrowd` and `oneThatIsEvictedStillGetsItsReplies`, and `ClientTimerTest.onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies`.

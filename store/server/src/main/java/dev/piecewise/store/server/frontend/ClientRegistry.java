@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * a busy node would take in new requests faster than it got rid of the old.
  *
  * <p>The unsent replies of a client that would repeat its writes without them are <em>owed</em>. No
- * eviction frees those, so they get half of the budget, and large ones are refused beyond that.
+ * eviction frees those, so they get half of the budget. A further eighth is a reserve. One client
+ * gets only an eighth of what is left of that, so those that stall leave room for those that read.
  */
 final class ClientRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
@@ -150,8 +151,10 @@ final class ClientRegistry {
     return totalBytes > budgetBytes / 8;
   }
 
-  boolean mayOweLargeReplies() {
-    return owedBytes < budgetBytes / 2;
+  /** How much one client may be owed now. */
+  long creditBytes() {
+    long all = owedBytes;
+    return all < budgetBytes / 2 ? Long.MAX_VALUE : (budgetBytes / 8 * 5 - all) / 8;
   }
 
   synchronized void nowHolds(Channel client, long bytes) {
@@ -179,7 +182,7 @@ final class ClientRegistry {
   }
 
   private long mostOwedBytes() {
-    return budgetBytes / 4 * 3;
+    return budgetBytes / 8 * 7;
   }
 
   private void keepToBudget() {

@@ -780,11 +780,12 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private boolean fits(RespReply reply, ByteBuf out) {
-    if (!timer.mayRepeatWrites() || (shared.clients().mayOweLargeReplies() && !isEvicted)) {
+    long credit = Math.max(MEMORY_STEP_BYTES, isEvicted ? 0 : shared.clients().creditBytes());
+    if (!timer.mayRepeatWrites() || credit == Long.MAX_VALUE) {
       return true;
     }
     long bytes = RespReply.weight(reply);
-    return bytes <= PROBLEM_BYTES || unsentBytes + out.readableBytes() + bytes < MEMORY_STEP_BYTES;
+    return bytes <= PROBLEM_BYTES || unsentBytes + out.readableBytes() + bytes < credit;
   }
 
   private void send(ByteBuf out) {

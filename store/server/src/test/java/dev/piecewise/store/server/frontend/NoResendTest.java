@@ -60,6 +60,23 @@ class NoResendTest {
     }
   }
 
+  /** B406. */
+  @Test
+  void aCrowdThatStallsLeavesRoomForAClientThatReads() throws IOException {
+    try (var door = new Doorstep(folder, 100, 128 << 20)) {
+      Doorstep.Client client = writer(door, "redis-py");
+      client.send("SET page " + PAGE + "\r\n").lines(1);
+      String request = "MGET" + " page".repeat(160) + "\r\n";
+      String header;
+      do {
+        header = writer(door, "redis-py").send(request).lines(1).getFirst();
+      } while (header.equals("*160"));
+
+      assertThat(header).startsWith("-REFUSED");
+      assertThat(client.send("GETDEL page\r\n").lines(1)).containsExactly("$" + PAGE.length());
+    }
+  }
+
   /** B380. The request that is not yet whole is dropped. */
   @ParameterizedTest
   @CsvSource({"redis-py, INDOUBT", "Lettuce, :2"})
