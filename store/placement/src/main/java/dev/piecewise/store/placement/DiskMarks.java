@@ -49,6 +49,15 @@ final class DiskMarks {
     }
   }
 
+  MarkHistory history() {
+    return history;
+  }
+
+  /** Whether a start that the disk lacks came before this one. */
+  boolean hasMissed(long serial) {
+    return history.lacksStart(serial) && (written == null || serial < written.serial());
+  }
+
   DiskVerdict verdict() {
     return verdict;
   }

@@ -60,6 +60,13 @@ public record MarkHistory(
             .anyMatch(own -> own.start() == recorded.start() && own.count() >= recorded.count());
   }
 
+  /** Whether the disk passes for the node's own, though it has not been through this start. */
+  public boolean lacksStart(long serial) {
+    return standing == Standing.ORIGINAL
+        && serial >= coversBelow
+        && starts.stream().noneMatch(own -> own.serial() == serial);
+  }
+
   /** For about how many ticks the disk has run beyond the latest of these marks. */
   long marksBeyond(List<DiskMark> onRecord) {
     long beyond = 0;

@@ -214,6 +214,16 @@ public final class NodeAgent implements Machine<Object> {
     return restartCheck != null && restartCheck.lacksOnlyProofOfDisk();
   }
 
+  /** Empty until the machine has started. */
+  public Optional<MarkHistory> markHistory() {
+    return Optional.ofNullable(diskMarks).map(DiskMarks::history);
+  }
+
+  /** Whether it has got through its {@link RestartCheck} unaware of this start of its node. */
+  public boolean hasOverlooked(long serial) {
+    return (hasPassed() || lacksOnlyProofOfDisk()) && diskMarks.hasMissed(serial);
+  }
+
   @Override
   public void start(Context context) {
     List<Disk.Row> rows = context.disk().scan(Bytes.EMPTY, Table.END, Integer.MAX_VALUE);

@@ -170,6 +170,7 @@ final class RestartCheck {
 
   /** Takes an operator's word for the disk and the topology. */
   void resume(Context context) {
+    distrustIfOld(context);
     marks.compare(List.of(), context);
     hasRecentTopology = true;
     isWitnessed = true;
@@ -220,7 +221,14 @@ final class RestartCheck {
     return mustRestart;
   }
 
+  private void distrustIfOld(Context context) {
+    if (rules.isDiskOld()) {
+      marks.distrust(context);
+    }
+  }
+
   private void compareUnlessStale(List<DiskMark> onRecord, Context context) {
+    distrustIfOld(context);
     boolean seemsCurrent = marks.verdict() == DiskVerdict.WAITING && marks.covers(onRecord);
     // Leaders may have refilled such a disk and counted on it, so it may be from any time since.
     boolean ranUnrecorded =

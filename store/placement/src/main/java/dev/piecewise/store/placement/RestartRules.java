@@ -9,8 +9,10 @@ package dev.piecewise.store.placement;
  * @param staleAtMarks a record that lacks so many of the disk's marks vouches for nothing
  * @param leaseTicks for so long after this start is in the witness, the process that last ran on
  *     the disk may hold a lease. With 0 that process is known to have ended
+ * @param isDiskOld whether the last process has found that, so that no record can vouch for it
  */
-public record RestartRules(boolean recordsEveryMark, long staleAtMarks, int leaseTicks) {
+public record RestartRules(
+    boolean recordsEveryMark, long staleAtMarks, int leaseTicks, boolean isDiskOld) {
   /** The problem that a node reports while it waits for this reason. */
   public static final String STALE_RECORD =
       "the record had stopped before the disk did, so it cannot show that the disk is the latest";
@@ -35,4 +37,11 @@ public record RestartRules(boolean recordsEveryMark, long staleAtMarks, int leas
   /** After a power cut, which a clone or a snapshot cannot be told from. */
   public static final RestartRules AFTER_AN_UNKNOWN_END =
       new RestartRules(true, STALE_AT_MARKS, LEASE_TICKS);
+
+  /** The last process learned too late of a start that the disk does not know. */
+  public static final RestartRules AFTER_A_MISSED_START = new RestartRules(true, NEVER, 0, true);
+
+  public RestartRules(boolean recordsEveryMark, long staleAtMarks, int leaseTicks) {
+    this(recordsEveryMark, staleAtMarks, leaseTicks, false);
+  }
 }

@@ -84,7 +84,7 @@ final class Scenes {
     Files.move(unmounted(witness), witness);
   }
 
-  private static Path unmounted(Path witness) {
+  static Path unmounted(Path witness) {
     return witness.resolveSibling("unmounted");
   }
 

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 public record GenerationAdmin(
     NodeGeneration generation,
     NodeLease lease,
+    PeerStarts peerStarts,
     WitnessPoller poller,
     WitnessAccess access,
     WitnessForwarding forwarding,

@@ -1,5 +1,6 @@
 package dev.piecewise.store.server.generation;
 
+import dev.piecewise.store.contracts.placement.DiskMark;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
  * has a round trip with every peer that could be a survivor. A cluster without a witness must
  * outlive the loss of nodes too, so there a majority is enough.
  *
- * <p>Only a process that its {@link ProcessFence} leaves clear holds the lease.
+ * <p>Only a process that its {@link ProcessFence} leaves clear, and that has no {@link
+ * MissedStarts}, holds the lease.
  *
  * <p>Each proof counts from before it was asked for, so a pause makes it older, never younger. Any
  * thread may call this.
@@ -40,6 +42,7 @@ public final class NodeLease {
 
   private final LongSupplier uptimeMillis;
   private final ProcessFence fence;
+  private final MissedStarts missedStarts;
 
   /** By peer, when the last question that it has answered was asked. */
   private final Map<Integer, Long> answeredMillis = new TreeMap<>();
@@ -64,6 +67,11 @@ public final class NodeLease {
   public NodeLease(LongSupplier uptimeMillis) {
     this.uptimeMillis = uptimeMillis;
     fence = new ProcessFence(uptimeMillis);
+    missedStarts = new MissedStarts(uptimeMillis);
+  }
+
+  public MissedStarts missedStarts() {
+    return missedStarts;
   }
 
   public ProcessFence fence() {
@@ -72,7 +80,7 @@ public final class NodeLease {
 
   /** Takes no lock. */
   public boolean isHeld() {
-    return isRecent(renewedMillis) && fence.isClear();
+    return isRecent(renewedMillis) && missedStarts.isEmpty() && fence.isClear();
   }
 
   /** The peers for lack of which it has run out, or keeps running out. */
@@ -98,9 +106,23 @@ public final class NodeLease {
     renewByPeers();
   }
 
+  /** The node is about to put a mark in the witness. */
+  public void onOwnMark(DiskMark mark) {
+    // In this order, since the fence takes over the later starts.
+    fence.onOwnMark(mark);
+    missedStarts.onOwnSerial(mark.serial());
+  }
+
+  /** A peer has seen a start of this node with that serial in the witness. */
+  public void onStartReported(long serial) {
+    fence.onStartReported(serial);
+    missedStarts.onStartReported(serial);
+  }
+
   /** The node has acted on all that a read of the present witness has shown. */
   public synchronized void onWitnessRead(long beganMillis) {
     fence.onConfirmed(beganMillis);
+    missedStarts.onConfirmed(beganMillis);
     long nowMillis = uptimeMillis.getAsLong();
     if (renewedMillis != NEVER && !isRecent(renewedMillis)) {
       brokenMillis = nowMillis;

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -18,19 +19,29 @@ import java.util.zip.CRC32C;
  */
 public final class PeerStarts {
   /** A removed node's marks are dropped, so its removal stands for a start that none can follow. */
-  static final long REMOVED = Long.MAX_VALUE;
+  public static final long REMOVED = Long.MAX_VALUE;
 
-  private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+  private static final int ENTRY_BYTES = Integer.BYTES + 5 * Long.BYTES;
   private static final int MOST_BYTES = 1 << 22;
 
-  private record Start(long generation, long serial) {
+  private record Start(long generation, DiskMark mark) {
+    long serial() {
+      return mark.serial();
+    }
+
     boolean follows(Start other) {
-      return generation == other.generation ? serial > other.serial : generation > other.generation;
+      return generation == other.generation
+          ? serial() > other.serial()
+          : generation > other.generation;
     }
   }
 
   private final Path file;
   private final Map<Integer, Start> byNode = new TreeMap<>();
+
+  /** The same without the file, whose folder may be from a copy of the cluster. */
+  private final Map<Integer, Start> seenInThisRun = new TreeMap<>();
+
   private volatile boolean isStored = true;
 
   /** A file that is missing or damaged says nothing, and the witness fills it again. */
@@ -45,7 +56,8 @@ public final class PeerStarts {
 
   /** Returns whether the start is news. */
   public synchronized boolean note(DiskMark mark, long generation) {
-    var start = new Start(generation, mark.serial());
+    var start = new Start(generation, mark);
+    seenInThisRun.merge(mark.node(), start, (seen, it) -> it.follows(seen) ? it : seen);
     Start known = byNode.get(mark.node());
     if (known != null && !start.follows(known)) {
       return false;
@@ -63,6 +75,15 @@ public final class PeerStarts {
         : start.serial();
   }
 
+  /** What a new witness must be told. The file counts unless the present one has been read. */
+  public synchronized List<DiskMark> marksOf(long generation) {
+    return (seenInThisRun.isEmpty() ? byNode : seenInThisRun)
+        .values().stream()
+            .filter(it -> it.generation() == generation && it.serial() != REMOVED)
+            .map(Start::mark)
+            .toList();
+  }
+
   /** Waits for the disk if there is news, and holds no other call up. */
   public void store() throws IOException {
     if (!isStored) {
@@ -78,7 +99,14 @@ public final class PeerStarts {
 
   private synchronized byte[] encode() {
     var out = ByteBuffer.allocate(byNode.size() * ENTRY_BYTES + Integer.BYTES);
-    byNode.forEach((node, it) -> out.putInt(node).putLong(it.generation()).putLong(it.serial()));
+    byNode.forEach(
+        (node, it) ->
+            out.putInt(node)
+                .putLong(it.generation())
+                .putLong(it.serial())
+                .putLong(it.mark().start())
+                .putLong(it.mark().count())
+                .putLong(it.mark().disk()));
     return out.putInt(checksum(out.array(), out.position())).array();
   }
 
@@ -87,7 +115,10 @@ public final class PeerStarts {
     int length = in.limit() - Integer.BYTES;
     if (length >= 0 && in.getInt(length) == checksum(bytes, length)) {
       while (in.position() + ENTRY_BYTES <= length) {
-        byNode.put(in.getInt(), new Start(in.getLong(), in.getLong()));
+        int node = in.getInt();
+        long generation = in.getLong();
+        var mark = new DiskMark(node, in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        byNode.put(node, new Start(generation, mark));
       }
     }
   }

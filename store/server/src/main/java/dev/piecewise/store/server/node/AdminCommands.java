@@ -89,8 +89,7 @@ final class AdminCommands implements AutoCloseable {
     this.node = node;
     changeSubmitter = new ChangeSubmitter(node);
     history = new ProgressHistory(node);
-    witnessAdmin =
-        new WitnessAdmin(node, witnessAccess, generations.generation(), generations.lease());
+    witnessAdmin = new WitnessAdmin(node, witnessAccess, generations);
     reconciliations = new Reconciliations(node);
     backupRelay = new BackupRelay(node);
     feedDiskGuard = new FeedDiskGuard(node, folder, monitor);

@@ -12,6 +12,7 @@ import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.LeaseRenewer;
+import dev.piecewise.store.server.generation.MissedStarts;
 import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.generation.NodeLease;
 import dev.piecewise.store.server.generation.PeerStarts;
@@ -26,15 +27,20 @@ import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Connects a node's {@link NodeGeneration} with its folder, its network and its witness. */
 final class GenerationWiring implements AutoCloseable {
+  private static final Duration DISK_READ_PERIOD = Duration.ofMillis(50);
+
   private final Path folder;
   private final NodeGeneration generation;
   private final WitnessRedirect redirect;
   private final NodeLease lease = new NodeLease(Uptime.SYSTEM);
   private final ProcessFence fence = lease.fence();
+  private final MissedStarts missedStarts = lease.missedStarts();
   private final PeerStarts peerStarts;
 
   private boolean hasTopology;
@@ -79,6 +85,10 @@ final class GenerationWiring implements AutoCloseable {
             (mark, itsGeneration) -> {
               if (mark.node() == node.id()) {
                 fence.onStartOnRecord(itsGeneration, mark.serial());
+                if (itsGeneration == generation.ofWitness()
+                    && mark.serial() != PeerStarts.REMOVED) {
+                  missedStarts.onStartOnRecord(mark.serial());
+                }
               } else if (peerStarts.note(mark, itsGeneration)) {
                 fence.onPeerStarted();
                 var _ = node.reviewPeers();
@@ -123,15 +133,27 @@ final class GenerationWiring implements AutoCloseable {
 
           @Override
           public void startReported(long serial) {
-            fence.onStartReported(serial);
+            lease.onStartReported(serial);
           }
         });
     redirect.noteGeneration(generation.state().current().id());
   }
 
   /** The node's network has been started. */
-  void keepLease() {
+  void keepLease(RestartProgress restart) {
     renewer.start();
+    restart.markHistory().ifPresent(missedStarts::onDiskRead);
+    Thread.ofVirtual().name("missed starts").start(() -> followDisk(restart));
+  }
+
+  /** The restart check may yet find the disk old, and then it need not know any start. */
+  private void followDisk(RestartProgress restart) {
+    while (!generation.isStopping()) {
+      if (!missedStarts.isEmpty()) {
+        restart.markHistory().ifPresent(missedStarts::onDiskRead);
+      }
+      LockSupport.parkNanos(DISK_READ_PERIOD.toNanos());
+    }
   }
 
   NodeLease lease() {
@@ -170,13 +192,14 @@ final class GenerationWiring implements AutoCloseable {
    */
   private boolean mayExchange(Interface<?> face) {
     if (face.equals(Raft.PEER)) {
-      return fence.mayReplicate(generation.state().current().id());
+      return missedStarts.isEmpty() && fence.mayReplicate(generation.state().current().id());
     }
-    return !(face.equals(Shard.REPLICA) || face.equals(Shard.CLIENT)) || fence.isClear();
+    return !(face.equals(Shard.REPLICA) || face.equals(Shard.CLIENT))
+        || (missedStarts.isEmpty() && fence.isClear());
   }
 
   GenerationAdmin admin(WitnessAccess access) {
-    return new GenerationAdmin(generation, lease, poller, access, forwarding, redirect);
+    return new GenerationAdmin(generation, lease, peerStarts, poller, access, forwarding, redirect);
   }
 
   @Override

@@ -4,8 +4,10 @@ import dev.piecewise.runtime.Node;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.placement.DirectoryProtocol;
+import dev.piecewise.store.placement.MarkHistory;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replica;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,19 @@ record RestartProgress(Node node) {
   /** Likewise. */
   boolean mustRestart() {
     return holds(agent(NodeAgent::mustRestart));
+  }
+
+  /** Likewise. */
+  boolean hasOverlookedAny(List<Long> serials) {
+    return !serials.isEmpty() && holds(agent(it -> serials.stream().anyMatch(it::hasOverlooked)));
+  }
+
+  /** Blocks for up to a second. */
+  Optional<MarkHistory> markHistory() {
+    return agent(NodeAgent::markHistory)
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> Optional.empty())
+        .join();
   }
 
   /**

@@ -16,10 +16,13 @@ import java.util.Optional;
  */
 record RunMarker(Path folder) {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final String MISSED_A_START = "missed a start";
 
   RestartRules restartRules() {
     if (Files.notExists(file())) {
       return RestartRules.AFTER_A_STOP;
+    } else if (says(MISSED_A_START)) {
+      return RestartRules.AFTER_A_MISSED_START;
     }
     return isOfThisPlace() ? RestartRules.AFTER_A_CRASH : RestartRules.AFTER_AN_UNKNOWN_END;
   }
@@ -44,13 +47,22 @@ record RunMarker(Path folder) {
     DurableFiles.force(folder);
   }
 
+  /** The next start is to take the disk for an old one. This run must note nothing more. */
+  void onMissedStart() throws IOException {
+    DurableFiles.replace(file(), MISSED_A_START.getBytes(ISO_8859_1));
+  }
+
   private void write() throws IOException {
     DurableFiles.replace(file(), place().orElse("").getBytes(ISO_8859_1));
   }
 
   private boolean isOfThisPlace() {
+    return place().filter(this::says).isPresent();
+  }
+
+  private boolean says(String text) {
     try {
-      return place().equals(Optional.of(Files.readString(file(), ISO_8859_1)));
+      return text.equals(Files.readString(file(), ISO_8859_1));
     } catch (IOException _) {
       return false;
     }

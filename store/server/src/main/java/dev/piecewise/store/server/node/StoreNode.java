@@ -85,6 +85,7 @@ public final class StoreNode implements AutoCloseable {
   private RespServer door;
   private NodeSampler sampler;
   private String storedWitness;
+  private boolean hasMissedAStart;
 
   private StoreNode(
       ClusterConfig config,
@@ -142,7 +143,7 @@ public final class StoreNode implements AutoCloseable {
         generations.redirect(),
         codec,
         generations.generation()::ofWitness,
-        generations.lease().fence()::onOwnMark,
+        generations.lease()::onOwnMark,
         node::send);
   }
 
@@ -310,7 +311,7 @@ public final class StoreNode implements AutoCloseable {
             node.send(
                 DirectoryProtocol.HOST.at(node.id()),
                 new DirectoryProtocol.ClusterVersion(number)));
-    generations.keepLease();
+    generations.keepLease(new RestartProgress(node));
     monitor.watchLease(() -> !generations.holdsLease() && generations.mayServe());
     // Its replicas catch up meanwhile.
     JitWarmup.runIfItWasBusy(folder);
@@ -368,7 +369,9 @@ public final class StoreNode implements AutoCloseable {
     node.restrict(_ -> false);
     generations.close();
     try {
-      if (restartRules.equals(RestartRules.AFTER_A_STOP) || new RestartProgress(node).hasPassed()) {
+      if (!hasMissedAStart
+          && (restartRules.equals(RestartRules.AFTER_A_STOP)
+              || new RestartProgress(node).hasPassed())) {
         runMarker.onStop();
       }
     } catch (IOException _) {
@@ -382,11 +385,21 @@ public final class StoreNode implements AutoCloseable {
       onFailure.accept(
           new HistoryAbandoned(
               "Another process has run with this node's id, so its disk is out of date."));
+    } else if (restart.hasOverlookedAny(generations.lease().missedStarts().unrefuted())) {
+      restartOnAnOldDisk();
     } else if (restart.hasPassed()) {
       runMarker.onPassed();
     } else {
       restart.resumeIfCaughtUp();
     }
+  }
+
+  /** Only a start can make the replicas count as lost. */
+  private synchronized void restartOnAnOldDisk() throws IOException {
+    hasMissedAStart = true;
+    runMarker.onMissedStart();
+    onFailure.accept(
+        new HistoryAbandoned("This node has had a start that its disk lacks, so the disk is old."));
   }
 
   public Monitor monitor() {

@@ -1,13 +1,16 @@
 package dev.piecewise.store.server.node;
 
 import dev.piecewise.runtime.Node;
+import dev.piecewise.store.contracts.placement.DiskMark;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
 import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.placement.PlacementDirectory;
+import dev.piecewise.store.server.generation.GenerationAdmin;
 import dev.piecewise.store.server.generation.NodeGeneration;
 import dev.piecewise.store.server.generation.NodeLease;
+import dev.piecewise.store.server.generation.PeerStarts;
 import dev.piecewise.store.server.witness.WitnessAccess;
 import dev.piecewise.store.server.witness.WitnessFolder;
 import java.io.IOException;
@@ -42,10 +45,12 @@ public final class WitnessAdmin {
   private final WitnessAccess access;
   private final NodeGeneration generation;
   private final NodeLease lease;
+  private final PeerStarts peerStarts;
 
-  WitnessAdmin(Node node, WitnessAccess access, NodeGeneration generation, NodeLease lease) {
-    this.lease = lease;
-    this.generation = generation;
+  WitnessAdmin(Node node, WitnessAccess access, GenerationAdmin generations) {
+    lease = generations.lease();
+    generation = generations.generation();
+    peerStarts = generations.peerStarts();
     this.node = node;
     this.access = access;
   }
@@ -63,7 +68,10 @@ public final class WitnessAdmin {
           .thenCompose(
               agent -> use(location, folder -> reserve(folder, location.equals(agent.witness()))));
     } else if (step.equals("CHECK") && words.size() == 2) {
-      return use(words.getLast(), this::check);
+      String location = words.getLast();
+      return agent()
+          .thenCompose(
+              agent -> use(location, folder -> check(folder, location.equals(agent.witness()))));
     } else if (step.equals("RESUME") && words.size() == 3) {
       return resume(
           new DirectoryProtocol.Resume(Long.parseLong(words.get(1)), Long.parseLong(words.get(2))));
@@ -108,11 +116,21 @@ public final class WitnessAdmin {
   }
 
   /**
-   * Naming the present witness again changes nothing, so it must be one that the cluster can use.
+   * Naming the present witness again changes nothing, so it must be one that the cluster can use. A
+   * new one gets the starts that this node has seen, of which the directory may not have heard.
    */
-  private Void check(WitnessFolder folder) throws IOException {
-    if (folder.latestName().generation() != generation.state().current().id()) {
+  private Void check(WitnessFolder folder, boolean isPresentWitness) throws IOException {
+    long current = generation.state().current().id();
+    if (folder.latestName().generation() != current) {
       throw new IOException(folder.path() + " is of another generation");
+    }
+    if (!isPresentWitness) {
+      for (DiskMark mark : peerStarts.marksOf(current)) {
+        if (folder.starts(current).stream()
+            .noneMatch(it -> it.node() == mark.node() && it.serial() == mark.serial())) {
+          folder.carryFromElsewhere(mark, current);
+        }
+      }
     }
     return null;
   }
@@ -136,7 +154,9 @@ public final class WitnessAdmin {
                 return new Outcome("a recovery has replaced its generation");
               } else if (agent.disk() == DiskVerdict.WAITING) {
                 log.warn("An operator says that this node's disk is current.");
-                node.send(DirectoryProtocol.HOST.at(node.id()), order);
+                node.send(
+                    DirectoryProtocol.HOST.at(node.id()),
+                    lease.missedStarts().isEmpty() ? order : new DirectoryProtocol.Distrust());
               }
               if (!lease.awaited().isEmpty()) {
                 log.warn("An operator says that nodes {} are down.", lease.awaited());

@@ -133,7 +133,7 @@ public record WitnessFolder(Path path, String founding) {
     return latest.generation() == generation;
   }
 
-  /** Records a survivor's mark for a generation that is about to move to this folder. */
+  /** Records a mark for a generation that is about to move to this folder. */
   public void carryFromElsewhere(DiskMark mark, long next) throws IOException {
     DurableFiles.occupy(path);
     new WitnessStarts(this, next).add(mark);

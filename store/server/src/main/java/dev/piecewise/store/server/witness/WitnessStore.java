@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** An adapter that serves a node's {@link Witness#STORE} from {@link WitnessFolder}s. */
 public final class WitnessStore implements Machine<Witness.Request> {
-  /** A start that has made so many marks has looked whether the one before it still ran. */
+  /** A start that has put so many marks in a witness has looked at the others there. */
   private static final int MARKS_TO_FORGET = 60;
 
   private final WitnessAccess access;
@@ -30,6 +31,9 @@ public final class WitnessStore implements Machine<Witness.Request> {
   private final LongSupplier nodeGeneration;
   private final Consumer<DiskMark> onOwnMark;
   private final BiConsumer<Ref<Witness.Reply>, Witness.Reply> sender;
+
+  /** By location and node, the first mark of the logged start that this store has found there. */
+  private final Map<Map.Entry<String, Integer>, DiskMark> firstSeen = new ConcurrentHashMap<>();
 
   /**
    * Makes a store.
@@ -101,7 +105,7 @@ public final class WitnessStore implements Machine<Witness.Request> {
         yield later.isPresent()
             ? new Witness.Superseded(
                 location, recordIn(later.get(), generation, folder).orElseThrow())
-            : new Witness.Written(location, record, prune(starts, record));
+            : new Witness.Written(location, record, prune(location, starts, record));
       }
     };
   }
@@ -129,21 +133,38 @@ public final class WitnessStore implements Machine<Witness.Request> {
    * and those that a later start has long replaced. A node's present start stays, so that a listing
    * shows it to the process that it has replaced.
    */
-  private static List<DiskMark> prune(WitnessStarts starts, WitnessRecord record)
+  private List<DiskMark> prune(String location, WitnessStarts starts, WitnessRecord record)
       throws IOException {
     Map<Integer, DiskMark> logged =
         record.marks().stream().collect(Collectors.toMap(DiskMark::node, mark -> mark));
     var kept = new ArrayList<DiskMark>();
-    for (DiskMark start : starts.list()) {
+    List<DiskMark> listed = starts.list();
+    for (DiskMark start : listed) {
       DiskMark mark = logged.get(start.node());
       if (record.topology().isRemoved(start.node())) {
         starts.delete(start);
       } else if (mark == null || !mark.replaces(start)) {
         kept.add(start);
-      } else if (mark.start() != start.start() && mark.count() >= MARKS_TO_FORGET) {
+      } else if (mark.start() != start.start()
+          && marksMadeAt(location, mark, listed) >= MARKS_TO_FORGET) {
         starts.delete(start);
       }
     }
     return kept;
+  }
+
+  /** A node that had no share has made marks without seeing the starts that are here. */
+  private long marksMadeAt(String location, DiskMark logged, List<DiskMark> listed) {
+    return listed.stream()
+        .filter(own -> own.node() == logged.node() && own.start() == logged.start())
+        .findFirst()
+        .map(
+            own ->
+                firstSeen.merge(
+                    Map.entry(location, own.node()),
+                    own,
+                    (first, it) -> first.start() == it.start() ? first : it))
+        .map(first -> logged.count() - first.count())
+        .orElse(0L);
   }
 }

@@ -90,6 +90,20 @@ class WitnessStoreTest {
         .isEqualTo(new Witness.Contents(HERE, Optional.of(record), List.of(replaced, later)));
   }
 
+  /** B399. The node has run without the share, so it has yet to see its clone's start. */
+  @Test
+  void aStartStaysUntilItsNodeHasLongHadTheShare() {
+    var clone = new DiskMark(1, 4, 40, 9);
+    recordStart(clone);
+    write(record(1, new DiskMark(1, 5, 50, 100)));
+    recordStart(new DiskMark(1, 5, 50, 101));
+    write(record(2, new DiskMark(1, 5, 50, 101)));
+    assertThat(((Witness.Contents) read(HERE)).starts()).contains(clone);
+
+    write(record(3, new DiskMark(1, 5, 50, 200)));
+    assertThat(((Witness.Contents) read(HERE)).starts()).doesNotContain(clone);
+  }
+
   /** The write had hung, so the directory has not gone on from its position. */
   @Test
   void aWriteThatLandsLateDoesNotMakeAFormerWitnessForgetItsSuccessor() {

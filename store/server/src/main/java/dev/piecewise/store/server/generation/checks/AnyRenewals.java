@@ -20,8 +20,7 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
   private static final long RIVAL_WAITS = 4 * SECOND;
   private static final long LAST_RIVAL = 2 * SECOND;
   private static final long NONE = -1;
-  private static final long OWN_SERIAL = 1;
-  private static final long CLONE_SERIAL = 2;
+  private static final long OWN_SERIAL = 2;
 
   enum Rival {
     /** The peer survives it. */
@@ -29,7 +28,9 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
     /** The process is paused while its clone waits, and the peer never hears of that. */
     UNSEEN_CLONE,
     /** The process may run on, and the peer sees the clone's start within a second. */
-    SEEN_CLONE
+    SEEN_CLONE,
+    /** The same, but the process has restarted without the witness, and has the later serial. */
+    EARLIER_CLONE
   }
 
   private static final class Clock implements LongSupplier {
@@ -54,8 +55,14 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
 
   AnyRenewals(Rival rival) {
     this.rival = rival;
-    lease.fence().onOwnMark(new DiskMark(0, OWN_SERIAL, 1, 0));
-    lease.onWitnessRead(lease.fence().tick());
+    lease.onOwnMark(new DiskMark(0, OWN_SERIAL, 1, 0));
+    if (rival != Rival.EARLIER_CLONE) {
+      lease.onWitnessRead(lease.fence().tick());
+    }
+  }
+
+  private long cloneSerial() {
+    return rival == Rival.EARLIER_CLONE ? OWN_SERIAL - 1 : OWN_SERIAL + 1;
   }
 
   @Override
@@ -105,7 +112,8 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
     if (ofWitness.showsRival() && rival == Rival.RECOVERY) {
       isSuperseded = true;
     } else if (ofWitness.showsRival()) {
-      lease.fence().onStartOnRecord(0, CLONE_SERIAL);
+      lease.fence().onStartOnRecord(0, cloneSerial());
+      lease.missedStarts().onStartOnRecord(cloneSerial());
       lease.fence().onPeerStarted();
     }
     lease.onWitnessRead(ofWitness.askedMillis());
@@ -116,12 +124,16 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
     long askedMillis = lease.fence().tick();
     lease.onPeersAsked(List.of(1), NodeLease.Quorum.ALL, askedMillis);
     if (rival != Rival.RECOVERY || !hasRivalWaited(0)) {
-      ofPeer = new Answer(askedMillis, rival == Rival.SEEN_CLONE && hasRivalWaited(SECOND));
+      ofPeer =
+          new Answer(
+              askedMillis,
+              (rival == Rival.SEEN_CLONE || rival == Rival.EARLIER_CLONE)
+                  && hasRivalWaited(SECOND));
     }
   }
 
   private void hearPeer() {
-    lease.fence().onStartReported(ofPeer.showsRival() ? CLONE_SERIAL : 0);
+    lease.onStartReported(ofPeer.showsRival() ? cloneSerial() : 0);
     lease.onPeerAnswered(1, ofPeer.askedMillis());
     ofPeer = null;
   }

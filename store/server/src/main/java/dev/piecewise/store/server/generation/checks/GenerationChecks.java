@@ -17,7 +17,8 @@ public final class GenerationChecks implements Suite {
         check("generation.unwitnessed", false),
         lease("lease.recovery", AnyRenewals.Rival.RECOVERY),
         lease("lease.unseen-clone", AnyRenewals.Rival.UNSEEN_CLONE),
-        lease("lease.seen-clone", AnyRenewals.Rival.SEEN_CLONE));
+        lease("lease.seen-clone", AnyRenewals.Rival.SEEN_CLONE),
+        lease("lease.earlier-clone", AnyRenewals.Rival.EARLIER_CLONE));
   }
 
   private static Check lease(String name, AnyRenewals.Rival rival) {
