@@ -98,6 +98,24 @@ class LeaseTest {
     }
   }
 
+  /** B400. The nodes that are asked for the change have leases. */
+  @Test
+  void noOtherWitnessIsNamedWhileAnyNodeLacksALease() throws Exception {
+    assumeTrue(Firewall.isAvailable(), "needs nftables");
+    try (var cluster = TestCluster.start(dir, 3, 1, "--coordinators=1")) {
+      Scenes.unmount(cluster.witness());
+      Firewall firewall = cluster.firewall();
+      firewall.cutOff(3);
+      try {
+        cluster.await("its lease has run out", _ -> cluster.log(3).contains("nor nodes [0, 1, 2]"));
+        assertThat(cluster.run("witness", dir.resolve("next"), "--timeout=10s").err())
+            .contains("run resume first");
+      } finally {
+        firewall.heal();
+      }
+    }
+  }
+
   /** B368. Nothing but the witness could tell these nodes whether clones have run meanwhile. */
   @Test
   void nodesThatWakeWithoutTheShareWaitForItOrForResume() throws Exception {
