@@ -1,12 +1,25 @@
-# B399: a restart without the share silences a peer's report of a clone
+# B399: a restart without the share silenced a peer's report of a clone
 
-**State: open. No fix has been tried.** It was found by following the first advice of [B396](bug-396-a-new-witness-revives-originals.md)'s refusal.
+**Found by** following the first advice of [B396](bug-396-a-new-witness-revives-originals.md)'s refusal.
 
-**How it shows.** Two of a shard's nodes and the directory lose the share, and run on. Clones of the two confirm a write with the third node, which then tells the originals. They stop answering. They were restarted, another witness was named, and they served the old value. That happened in two runs of four. The others, and two without the last step, read the new value, so it depends on a race that is not yet understood.
+**How it showed.** Two of a shard's nodes and the directory lost the share, and ran on. Clones of the two confirmed a write with the third node, which then told the originals. They were restarted, and served the old value, in two runs of four.
+That takes an election without the third node, so the originals must have demoted it. In a run that gave them 20 s for that, they served before any other witness was named, and refilled it as a learner.
 
-**Cause,** by reading. A report has only a serial, and serials follow the clock, so a new start is above it. The directory never heard of the clones, and vouches for the disks. A start that cannot read the witness then [goes on](bug-341-directory-vouches-alone.md).
+**Cause.** A process was fenced only by a *later* start of its id, and a restart is always the latest. The disk was compared with earlier starts only once, and a start that cannot read the witness [goes on](bug-341-directory-vouches-alone.md) by the directory's word.
+So a peer's report, and the share itself once it was back, were ignored.
 
-**A fix to try.** A hello could carry the whole mark, which `RestartCheck` would compare with the disk as it does the witness's. A folder from a copy of the cluster must then not make live disks old, so it could cause only a doubt, as a stale record does.
-To keep the process's doubt in a file would not do: the witness would end it, since the new start is the latest there.
+**Fix.** The comparison now lasts as long as the process.
 
-**Test.** `replaced-originals-restart.py` is expected to fail, though it often misses that race.
+- `MissedStarts` has the earlier starts that the witness or a peer shows and the disk lacks. While there is one, the node has no lease, and its replicas talk to nobody.
+- If its restart check has passed all the same, the node notes that in the file `running`, and restarts within its process, as on an old disk. Only a start makes logs count as lost.
+- `witness FOLDER` has each running node put the starts that it has seen in the new folder first. So `peer-starts` holds whole marks.
+- The directory prunes a replaced start only after its node has had that witness for 60 marks. Before, it did so with its first write after an outage.
+
+**Rejected.** To let no start go on without the witness would miss originals that restart in turn, since each brings the other up to date.
+To let no witness refute a report would let a folder from a copy of the cluster make live disks old.
+
+**Cost.** Such a folder can still do so to nodes that have not read the witness since their start, if its own node cannot read it either. If they are most of a shard, it waits for `recover`. `resume` makes a disk old that a peer contradicts.
+
+**What is left.** If every node that knows of the clones is silent, and the share is away, `resume` takes the operator's word.
+
+**Tests.** `MissedStartTest` has the peer, the share that returns and the new witness, on real processes. `MissedStartsTest`, the case marked B399 in `WitnessStoreTest`, and the check `lease.earlier-clone` with the planted bug `restart-silences-a-report`.
