@@ -21,5 +21,6 @@ To let no witness refute a report would let a folder from a copy of the cluster 
 **Cost.** Such a folder can still do so to nodes that have not read the witness since their start, if its own node cannot read it either. If they are most of a shard, it waits for `recover`. `resume` makes a disk old that a peer contradicts.
 
 **What is left.** If every node that knows of the clones is silent, and the share is away, `resume` takes the operator's word.
+The check's first form also let the clone go on record after the process had read the witness, and failed: that process ignores the report until it has the share again. Such a clone has the lower serial only if its clock is behind, or it began just before the original's restart, and it must not have seen that start in the witness. The check now leaves this case out.
 
 **Tests.** `MissedStartTest` has the peer, the share that returns and the new witness, on real processes. `MissedStartsTest`, the case marked B399 in `WitnessStoreTest`, and the check `lease.earlier-clone` with the planted bug `restart-silences-a-report`.

@@ -56,7 +56,9 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
   AnyRenewals(Rival rival) {
     this.rival = rival;
     lease.onOwnMark(new DiskMark(0, OWN_SERIAL, 1, 0));
-    if (rival != Rival.EARLIER_CLONE) {
+    if (rival == Rival.EARLIER_CLONE) {
+      rivalMillis = clock.millis;
+    } else {
       lease.onWitnessRead(lease.fence().tick());
     }
   }
