@@ -27,6 +27,10 @@ public record FolderOwnership(Path folder, String owner) {
   private static final List<String> FILES = List.of("owner", "owner.copy");
   private static final String FORMAT_NAME = "format 7";
   private static final String FORMAT = FORMAT_NAME + ", ";
+
+  /** A further claim, at which d98a959a and 0.1.0 refuse a folder. This release ignores it. */
+  private static final String CLOSED = "format 8, closed to earlier releases";
+
   private static final Pattern SEALED = Pattern.compile("\\[(\\p{XDigit}{8})] ([^\n]*?) \\[\\1]");
   private static final int MOST_BYTES = 8 << 10;
 
@@ -59,7 +63,17 @@ public record FolderOwnership(Path folder, String owner) {
     new FolderOwnership(folder, ownerOf(node, to)).mend();
   }
 
+  /** For a folder that this process has claimed, and whose machines have not started. */
+  public static void closeToEarlierReleases(Path folder, int node, String cluster)
+      throws IOException {
+    new FolderOwnership(folder, ownerOf(node, cluster)).write(true);
+  }
+
   private List<String> claims() throws IOException {
+    return allClaims().stream().filter(claim -> !claim.equals(CLOSED)).toList();
+  }
+
+  private List<String> allClaims() throws IOException {
     var claims = new ArrayList<String>();
     for (String name : FILES) {
       claims.addAll(claimsIn(read(name)));
@@ -102,7 +116,11 @@ public record FolderOwnership(Path folder, String owner) {
 
   /** Writes the claim wherever it is not whole. */
   void mend() throws IOException {
-    String text = (seal(FORMAT + owner) + "\n").repeat(2);
+    write(allClaims().contains(CLOSED));
+  }
+
+  private void write(boolean isClosed) throws IOException {
+    String text = ((isClosed ? seal(CLOSED) + "\n" : "") + seal(FORMAT + owner) + "\n").repeat(2);
     for (String name : FILES) {
       if (!read(name).equals(text)) {
         Path draft = folder.resolve("owner.draft");

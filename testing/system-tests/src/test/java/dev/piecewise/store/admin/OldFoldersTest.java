@@ -10,6 +10,7 @@ import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -104,6 +105,17 @@ class OldFoldersTest {
     try (var cluster = TestCluster.resume(restored);
         Client client = cluster.connect(0)) {
       audit(client, told);
+    }
+  }
+
+  /** B296. Both releases refuse a folder whose owner has that format, and only one may go back. */
+  @ParameterizedTest
+  @ValueSource(strings = {UNVERSIONED, VERSION_1})
+  void aFolderIsClosedToAReleaseThatCannotReadItAnyMore(String release) throws Exception {
+    unpack(release, "loaded");
+    try (var cluster = TestCluster.resume(dir.resolve("cluster"))) {
+      assertThat(Files.readString(cluster.data(0).resolve("owner")).contains("] format 8, "))
+          .isEqualTo(release.equals(UNVERSIONED));
     }
   }
 

@@ -29,7 +29,7 @@ record GenerationFile(Path folder) {
    * itself superseded.
    */
   GenerationState read(boolean hasStores) throws IOException {
-    if (Files.exists(folder.resolve(NAME))) {
+    if (exists()) {
       try (InputStream file = Files.newInputStream(folder.resolve(NAME))) {
         Optional<GenerationState> stored = decode(file.readNBytes(2 * HALF_BYTES));
         if (stored.isPresent()) {
@@ -39,6 +39,10 @@ record GenerationFile(Path folder) {
       log.warn("{} is damaged, so the first generation is assumed.", folder.resolve(NAME));
     }
     return hasStores ? GenerationState.FOUNDED : GenerationState.EMPTY;
+  }
+
+  boolean exists() {
+    return Files.exists(folder.resolve(NAME));
   }
 
   void write(GenerationState state) throws IOException {

@@ -134,6 +134,11 @@ public final class NodeGeneration implements Admission {
     return membership.hasMoved();
   }
 
+  /** False until a release that has generations has {@link #opened} the folder. */
+  public boolean isStored() {
+    return file.exists();
+  }
+
   /** The node has locked its folder, and has set any abandoned stores aside. */
   public synchronized void opened() throws IOException {
     state = state.started();

@@ -110,6 +110,8 @@ public final class StoreNode implements AutoCloseable {
     }
     NodeSettings settings = more.apply(generations.applyTo(settings(id), version));
     this.onFailure = settings.onFailure();
+    // d98a959a knows no cluster version, and cannot read what this release is about to store.
+    boolean isUnversioned = Node.hasStores(this.folder) && !generations.generation().isStored();
     this.node =
         Node.open(
             settings,
@@ -120,6 +122,9 @@ public final class StoreNode implements AutoCloseable {
     node.exclude(_ -> true, TOPOLOGY);
     try {
       version.showBy(node::reviewPeers);
+      if (isUnversioned) {
+        FolderOwnership.closeToEarlierReleases(this.folder, id, config.identity());
+      }
       generations.generation().opened();
     } catch (IOException failure) {
       node.close();
