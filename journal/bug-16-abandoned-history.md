@@ -27,6 +27,10 @@ Afterwards a topology that lacks the era goes nowhere. Its host replaces it, whe
 this is [B26](bug-26-former-nodes-that-are-cut-off.md), seen from the other side. So only an era that `recover` began holds against such a folder. Otherwise its topology is taken, and a shard that it had moved stops
 until the operator has chosen. Only if most of that shard's nodes return with the same history does it serve from them, as it must in the case of B26. The same goes while no era has begun, because a node that may hold replicas
 has been down since the restore. Today that takes a witness that has gone back too. Both histories then have confirmed writes, and the late folder is the only evidence of that, so no rule may choose. `later-folder-returns-late.py` shows the stop, and is expected to fail.
+`recover` then names the two sets of nodes, and has the operator choose.
+
+One cure was built: once the witness had answered, an era no longer waited for nodes without replicas. The script then passed. But when all three of the moved shard's nodes returned with Tuesday's folders, Tuesday's write was given up with no operator asked,
+and the same would befall nodes that only boot late. Today that takes an absence of `--repair-after`. A stop keeps both histories, so the cure was dropped.
 
 **Tests.** `RestoredDisksTest` drives three replicas through a Tuesday with no, one and three restarts, beside a leader and in a restart of all, and has the checker search from those disks.
 `RestoreTest.aDiskFromTheHistoryBeforeARestoreCatchesUp` does it with a move and a split on real processes, in place. The checker's own faults cannot make this defect, since its old disks never come from another history.
