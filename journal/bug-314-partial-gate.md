@@ -33,6 +33,13 @@ If one fails, its check gets up to twelve even shares of the time, and is `incon
 A hang that begins in the last 10 s or so is `inconclusive`, since its replay cannot end in time.
 
 **Still open.** A goal that no `check` in the folder has reached has no run, so a gate in a fresh checkout can still pass such an edit. To refuse that would refuse clean code too, and runs that were committed would go stale with each edit.
-`testing/known-issues/scripts/checker/fresh-gate-passes-an-unreachable-goal.py` shows it.
+`testing/known-issues/scripts/checker/fresh-gate-passes-an-unreachable-goal.py` shows it. These were weighed, and not built:
+
+| Option | What is against it |
+|---|---|
+| Let only code that equals the last commit stay partial | A fresh checkout, as in CI, has the edit committed already |
+| Commit the hashes of code that has reached all its goals | Each harmless edit changes them, and would be `inconclusive` |
+| Search on for goals that have no run, once in each folder | Sound, but that gate would outlast its `--time` by minutes |
+| Commit the runs, and make any goal without a run `inconclusive` | Sound, and in time. The runs to 150 goals shrank from 1.7 MB on disk to 0.19 MB when compressed. But a change to a protocol needs a whole `check` to renew them, or clean code becomes `inconclusive`. This is the one left to try |
 
 **Test.** `GoalTracesTest`, `GateTest.anEditThatPutsAGoalOutOfReachHasNotPassed`, and in `SecondJvmTest`, `norIsAHangAgainstTheClock` and `norALackOfProgressAgainstTheClock`.

@@ -12,6 +12,6 @@
 One is exempt only if the bytecode shows that it expects the result of a `get`, and the run shows that this was of the same `AtomicReference`, with no write since.
 It would not do to compare the expected object with the one that was read, since a copy may have made them one. A hook inside the JDK would also have refused `updateAndGet`.
 
-**Cost.** A swap that expects a constant, a parameter or a field is refused if that is a value, as `==` on it is. So is one with a conditional expression among its arguments.
+**Cost.** A swap that expects a constant, a parameter or a field is refused if that is a value, as `==` on it is. So is one with a conditional expression among its arguments, and a right loop whose `get` is in another method (part of B366).
 
 **Tests.** In `IdentityTest`, `compareAndSetComparesByIdentityToo`, `butItMayExpectWhatItHasJustRead` and `aSwapMayExpectNothingElse`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.checker.search.CheckRunner;
+import dev.piecewise.checker.search.GoalTraces;
 import dev.piecewise.checker.search.TimeSlicedRunner;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Crash;
@@ -167,6 +168,43 @@ class GoalTracesTest {
         .reaches("a refund", _ -> true)
         .reaches("a refund", GoalTracesTest::hasRefunded)
         .reachesMark("a refund");
+  }
+
+  @Test
+  void aPartialSampleLeavesTheRunsMissing() {
+    Check reachable = till(3).reachesMark("a refund");
+    assertPartial(till(RARELY).reachesMark("a refund").search(ENDLESS));
+    assertThat(GoalTraces.areMissing(reachable, goals)).isTrue();
+    reachAllGoalsOf(reachable);
+    assertThat(GoalTraces.areMissing(reachable, goals)).isFalse();
+  }
+
+  private static int refunds;
+
+  private static boolean countRefund(View view) {
+    return hasRefunded(view) && ++refunds > 0;
+  }
+
+  @Test
+  void aKeptRunMayNotWriteAStaticField() {
+    reachAllGoalsOf(till(3).reaches("a refund", GoalTracesTest::hasRefunded));
+    Result result =
+        gate(till(RARELY).reaches("a refund", GoalTracesTest::countRefund).search(ENDLESS));
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void aKeptRunBeyondTheBudgetOfItsStageBlamesNobody() {
+    Faults crashes = Faults.reordering().crashing(Crash.INTACT_DISK).onNodes(0);
+    Bounds once = Bounds.standard().crashes(1);
+    reachAllGoalsOf(refundAfterACrash(3).faults(crashes).search(Search.exhaustive(once)));
+    Check calm =
+        refundAfterACrash(RARELY)
+            .faults(crashes)
+            .invariant("solvent", view -> view.crashes() == 0 || !hasRefunded(view))
+            .search(ENDLESS.from("the start", _ -> true, Search.deep(once, 1, 5), 1));
+    Result result = gate(List.of(new TimeSlicedRunner.Item(calm, OPTIONS, false, goals)));
+    assertThat(result.violation()).as(result.report()).isEmpty();
   }
 
   @Test

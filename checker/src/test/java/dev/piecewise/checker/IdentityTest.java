@@ -443,6 +443,7 @@ class IdentityTest {
     Comparator<Attempt> byKey = (a, b) -> a == b ? 0 : a.key().compareTo(b.key());
     assertAllowed(
         List.of(
+            (a, b) -> a == b || a.compareToIgnoreCase(b) == 0,
             (a, b) -> byKey.compare(new Attempt(a), new Attempt(b)) == 0,
             (a, b) -> {
               var held = new AtomicReference<>(new Attempt(a));

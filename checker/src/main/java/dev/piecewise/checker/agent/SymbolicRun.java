@@ -30,7 +30,17 @@ final class SymbolicRun {
 
   /** What these methods return for equal values. */
   private static final Map<String, Integer> WHEN_EQUAL =
-      Map.of("equals", 1, "equalsIgnoreCase", 1, "compareTo", 0, "compare", 0);
+      Map.of(
+          "equals",
+          1,
+          "equalsIgnoreCase",
+          1,
+          "compareTo",
+          0,
+          "compareToIgnoreCase",
+          0,
+          "compare",
+          0);
 
   private final MethodCode code;
   private final Callees callees;

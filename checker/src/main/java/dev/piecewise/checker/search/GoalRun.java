@@ -38,6 +38,9 @@ final class GoalRun {
   private boolean reached;
   private boolean outOfBounds;
 
+  /** A run in which a stage has used another's budget may reach a goal, but blames nobody. */
+  private boolean borrowed;
+
   private GoalRun(CheckSession checkSession, String goal) {
     this.checkSession = checkSession;
     this.goal = new Goals(checkSession.check).named(goal);
@@ -71,7 +74,7 @@ final class GoalRun {
     try {
       replay.follow(world, this::take);
     } catch (Counterexample found) {
-      if (!outOfBounds && !isOverBudget()) {
+      if (!outOfBounds && !borrowed && !isOverBudgetOfStage()) {
         throw found;
       }
     }
@@ -127,6 +130,7 @@ final class GoalRun {
     }
     world.take(step);
     outOfBounds |= isOverBudget();
+    borrowed |= isOverBudgetOfStage();
     if (step.input() instanceof StepInput.DrawSettings) {
       begin(stages.size() - 1);
     }
@@ -137,6 +141,11 @@ final class GoalRun {
 
   private boolean isOverBudget() {
     return Stream.of(Bounds.Limit.values()).anyMatch(limit -> world.spent(limit) > most(limit));
+  }
+
+  private boolean isOverBudgetOfStage() {
+    Bounds own = stages.get(stage).bounds();
+    return Stream.of(Bounds.Limit.values()).anyMatch(limit -> world.spent(limit) > own.most(limit));
   }
 
   private void look() {

@@ -8,6 +8,7 @@ import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Goals;
 import dev.piecewise.checker.step.ResourceLimits;
 import dev.piecewise.checker.step.SearchInconclusive;
+import dev.piecewise.checker.step.StaticState;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.step.WorkerPool;
@@ -32,9 +33,13 @@ public final class GoalTraces {
   /** How long after the search's time these runs may still be taken. */
   private static final Duration GRACE = Duration.ofSeconds(8);
 
+  /** Ends the name of an empty file, for a goal that was reached by a run that cannot be kept. */
+  private static final String NO_RUN = ".no-run";
+
   private final Check check;
   private final Options options;
   private final Coverage coverage;
+  private final StaticState staticState;
   private final ResourceLimits resourceLimits;
   private final Path folder;
 
@@ -48,6 +53,7 @@ public final class GoalTraces {
     check = search.check.withoutStepRules();
     options = search.options;
     coverage = search.coverage;
+    staticState = search.workerPool.staticState;
     resourceLimits =
         new ResourceLimits(
             options.time(options.time() == null ? null : options.time().plus(GRACE)));
@@ -105,30 +111,34 @@ public final class GoalTraces {
   /** Replaces the kept runs of the goals that this search has reached. */
   void keep() throws IOException {
     prepare();
-    if (keepsRuns(check)) {
-      Files.createDirectories(folder);
-    }
-    for (var each : fresh.entrySet()) {
-      if (each.getValue().isPresent()) {
-        TraceFile.replace(fileOf(each.getKey()), each.getValue().get());
+    for (String goal : new Goals(check).names()) {
+      Optional<Trace> run = fresh.getOrDefault(goal, Optional.empty());
+      if (run.isPresent()) {
+        TraceFile.replace(fileOf(goal), run.get());
+      } else if (coverage.hasEverReached(goal)) {
+        Files.writeString(Files.createDirectories(folder).resolve(fileNameOf(goal) + NO_RUN), "");
       }
     }
   }
 
-  /** Whether a check has goals, and no search of it has left its runs in a folder. */
+  /** Whether a check has a goal that no search is known to have reached, by a folder's files. */
   public static boolean areMissing(Check check, Path folderOfAll) {
-    return keepsRuns(check) && !Files.isDirectory(folderOfAll.resolve(fileNameOf(check.name())));
-  }
-
-  private static boolean keepsRuns(Check check) {
-    return check.library().isEmpty() && !new Goals(check).names().isEmpty();
+    Path folder = folderOfAll.resolve(fileNameOf(check.name()));
+    return check.library().isEmpty()
+        && !new Goals(check)
+            .names().stream()
+                .map(GoalTraces::fileNameOf)
+                .allMatch(
+                    name ->
+                        Files.exists(folder.resolve(name))
+                            || Files.exists(folder.resolve(name + NO_RUN)));
   }
 
   private <T> T supervised(Function<CheckSession, T> run, T ifItFails) {
     if (resourceLimits.isTimeUp()) {
       return ifItFails;
     }
-    try (var workerPool = new WorkerPool(options)) {
+    try (var workerPool = new WorkerPool(options, staticState)) {
       var session = new CheckSession(check, options, workerPool, resourceLimits);
       return workerPool.supervise(() -> run.apply(session));
     } catch (ViolationFound | SearchInconclusive _) {

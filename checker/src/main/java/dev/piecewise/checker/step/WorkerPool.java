@@ -30,7 +30,7 @@ public final class WorkerPool implements AutoCloseable {
   /** A search that stores states notices a full heap sooner, and so makes room for the others. */
   private static final int MOST_REPORTS_WITH_A_FULL_HEAP = 5;
 
-  public final StaticState staticState = new StaticState();
+  public final StaticState staticState;
 
   private final List<SearchWorker> workers = new CopyOnWriteArrayList<>();
   private final Options options;
@@ -39,6 +39,12 @@ public final class WorkerPool implements AutoCloseable {
   private int fullReports;
 
   public WorkerPool(Options options) {
+    this(options, new StaticState());
+  }
+
+  /** One whose uses of static fields count for another search. */
+  public WorkerPool(Options options, StaticState staticState) {
+    this.staticState = staticState;
     Agent.install();
     this.options = options;
     pool =
