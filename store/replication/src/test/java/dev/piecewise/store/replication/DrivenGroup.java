@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Three replicas with the standard settings, driven by hand at sizes that no search could reach.
@@ -28,7 +29,7 @@ final class DrivenGroup {
   private static final List<Integer> ALL = List.of(0, 1, 2);
 
   private final Queue<Runnable> work = new ArrayDeque<>();
-  private final List<Node> nodes = ALL.stream().map(Node::new).toList();
+  private final List<Node> nodes;
 
   record Backup(Map<Bytes, Object> rows, List<Object> applied) {}
 
@@ -51,10 +52,14 @@ final class DrivenGroup {
 
   /** The first node leads. */
   DrivenGroup() {
-    for (Node node : nodes) {
-      node.rows.putAll(Replication.foundingRows(ALL));
-      node.boot();
-    }
+    this(0);
+  }
+
+  /** The same, with more nodes, whose disks are empty. */
+  DrivenGroup(int spares) {
+    nodes = IntStream.range(0, ALL.size() + spares).mapToObj(Node::new).toList();
+    ALL.forEach(id -> node(id).rows.putAll(Replication.foundingRows(ALL)));
+    nodes.forEach(Node::boot);
     node(0).fire(ReplicaTimer.Plain.TIMEOUT);
     node(0).beat(2);
   }
@@ -134,12 +139,16 @@ final class DrivenGroup {
     }
 
     void boot() {
+      boot(new Log.ListedInTopology(0, ALL));
+    }
+
+    void boot(Log.ListedInTopology listing) {
       timers.clear();
       awaited = List.of();
       incarnation++;
       replica = new Replica(ReplicationSettings.standard(), place, 0);
       replica.start(this);
-      replica.receive(new Log.ListedInTopology(0, ALL), this);
+      replica.receive(listing, this);
       replica.receive(
           new Log.Open(position, applied.isEmpty() ? Log.NO_STAMP : Log.stampOf(applied.getLast())),
           this);
