@@ -1091,3 +1091,6 @@ An independent review read the changes to existing tests, checks, models, plante
 ## Not yet reviewed
 
 `OrderlyCloseTest` demands a clean close of a short pipeline of redis-py only after 5 s of silence (B372). That is stricter for safety, and `-INDOUBT` comes more often. The review's own changes have had no second reader either.
+
+`store.electors.aimed-anew` passed whenever the move's aim left out a survivor. It now demands in that case a leader whose voters are all trusted. Its search is the same.
+`DrivenGroup` can have spare nodes, and can boot a replica with a given listing.

@@ -43,8 +43,10 @@ final class ElectorChecks {
 
   static List<Check> all() {
     return List.of(
-        duringARepair(),
-        withoutASpare(),
+        duringARepair(sites(4, List.of(SPARE))),
+        duringARepair(sites(4, List.of(SPARE)).stagingMoves()),
+        withoutASpare(sites(4, List.of(0))),
+        withoutASpare(sites(4, List.of(0)).stagingMoves()),
         duringASplit(),
         directorysOwnMove(),
         twoDeadNewcomers("two-newcomers", SHARD),
@@ -52,10 +54,10 @@ final class ElectorChecks {
         aimedAnew());
   }
 
-  private static Check duringARepair() {
+  private static Check duringARepair(PlacementScenario sites) {
     return check(
-        "repair",
-        sites(4, List.of(SPARE)),
+        sites.variantOf("repair"),
+        sites,
         List.of(),
         List.of(SHARD),
         List.of(VICTIM),
@@ -82,12 +84,12 @@ final class ElectorChecks {
                 ONWARDS);
     return store("aimed-anew", sites(5, List.of(0)).stagingMoves(), List.of())
         .finishes(
-            "the survivors serve, unless a voter or a third node has died, or the shard leaves"
-                + " them",
+            "the shard serves on its voters, unless one of them or a third node has died",
             view ->
                 !dead(view).equals(List.of(VICTIM, SPARE))
-                    || !groupOf(SHARD, view).destination().containsAll(SURVIVORS)
-                    || serves(SHARD, view)
+                    || (groupOf(SHARD, view).destination().containsAll(SURVIVORS)
+                        ? serves(SHARD, view)
+                        : servesOnItsVoters(view))
                     || lacksAVoter(SHARD, view))
         .search(aimed.before(RESTARTS));
   }
@@ -128,7 +130,7 @@ final class ElectorChecks {
             ONWARDS);
   }
 
-  private static Check withoutASpare() {
+  private static Check withoutASpare(PlacementScenario sites) {
     Predicate<View> isCopying =
         view ->
             isMoving(view)
@@ -138,8 +140,8 @@ final class ElectorChecks {
             .then("a repair has begun", isCopying, ONWARDS)
             .then("the spare is dead", isCopying.and(view -> dead(view).contains(SPARE)), DEATH);
     return check(
-        "no-spare",
-        sites(4, List.of(0)),
+        sites.variantOf("no-spare"),
+        sites,
         List.of(),
         List.of(SHARD),
         List.of(VICTIM, SPARE),
@@ -251,6 +253,17 @@ final class ElectorChecks {
         && survivors(shard, view).anyMatch(ReplicaStatus::leading);
   }
 
+  /** Wherever the shard has moved, it has a leader, and all that leader's voters are trusted. */
+  private static boolean servesOnItsVoters(View view) {
+    return replicas(SHARD, groupOf(SHARD, view).hosts(), view)
+        .filter(ReplicaStatus::leading)
+        .map(leader -> leader.members().everyone())
+        .anyMatch(
+            voters ->
+                replicas(SHARD, voters, view).filter(ReplicaStatus::trusted).count()
+                    == voters.size());
+  }
+
   private static boolean lacksAVoter(int shard, View view) {
     return survivors(shard, view)
         .anyMatch(it -> dead(view).stream().anyMatch(it.members()::includes));
@@ -266,8 +279,7 @@ final class ElectorChecks {
   }
 
   private static Stream<ReplicaStatus> survivors(int shard, View view) {
-    return StoreScenario.started(view, ReplicaGroup.nameOf(shard), SURVIVORS).stream()
-        .map(Replica::status);
+    return replicas(shard, SURVIVORS, view);
   }
 
   private static Stream<ReplicaStatus> directory(View view) {
@@ -275,7 +287,11 @@ final class ElectorChecks {
   }
 
   private static Stream<ReplicaStatus> members(int group, View view) {
-    return StoreScenario.started(view, ReplicaGroup.nameOf(group), MEMBERS).stream()
+    return replicas(group, MEMBERS, view);
+  }
+
+  private static Stream<ReplicaStatus> replicas(int group, List<Integer> nodes, View view) {
+    return StoreScenario.started(view, ReplicaGroup.nameOf(group), nodes).stream()
         .map(Replica::status);
   }
 

@@ -35,15 +35,21 @@ final class FormerReplicaChecks {
   private static final List<Integer> CURRENT = List.of(3, 4, 5);
   private static final List<Integer> GROUPS = List.of(0, ReplicaGroup.DIRECTORY);
   private static final PlacementScenario SITES = PlacementScenario.of(6, FORMER, List.of(FORMER));
+  private static final PlacementScenario GROWING =
+      new PlacementScenario(
+          PlacementScenario.of(2, List.of(1), List.of(List.of(0))).founding(), 2, 0);
   private static final Bounds BOUNDS = Bounds.standard().duplicates(20).inFlight(120);
 
   private FormerReplicaChecks() {}
 
   static List<Check> all() {
     return List.of(
-        afterAMove(),
-        duringAMoveBack(),
-        duringGrowth(),
+        afterAMove(SITES),
+        afterAMove(SITES.stagingMoves()),
+        duringAMoveBack(SITES),
+        duringAMoveBack(SITES.stagingMoves()),
+        duringGrowth(GROWING),
+        duringGrowth(GROWING.stagingMoves()),
         afterGrowth("store.former-sole-member", FORMER, "three"),
         afterGrowth("store.former-sole-member.pair", List.of(0, 1), "two"));
   }
@@ -72,7 +78,7 @@ final class FormerReplicaChecks {
                 .from(grown, hasGrown, Search.deep(BOUNDS, 200, 4_000), 2));
   }
 
-  private static Check afterAMove() {
+  private static Check afterAMove(PlacementScenario sites) {
     List<TopologyChange> moves =
         GROUPS.stream().<TopologyChange>map(id -> new TopologyChange.Move(id, CURRENT)).toList();
     Search restoring =
@@ -82,8 +88,8 @@ final class FormerReplicaChecks {
                 FormerReplicaChecks::hasMoved,
                 Search.deep(BOUNDS, 200, 6_000),
                 2);
-    return Check.named("store.former-replicas")
-        .of(ReshardingChecks.store(SITES, PlacementScenario.CALM))
+    return Check.named(sites.variantOf("store.former-replicas"))
+        .of(ReshardingChecks.store(sites, PlacementScenario.CALM))
         .within(
             PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
@@ -104,7 +110,7 @@ final class FormerReplicaChecks {
   /**
    * The topology lists the former nodes again, so only its epoch tells their logs from new ones.
    */
-  private static Check duringAMoveBack() {
+  private static Check duringAMoveBack(PlacementScenario sites) {
     List<TopologyChange> moves =
         List.of(
             new TopologyChange.Move(ReplicaGroup.DIRECTORY, CURRENT),
@@ -114,8 +120,8 @@ final class FormerReplicaChecks {
     Search restoring =
         Search.deep(BOUNDS.crashes(5).damagedDisks(5), 20_000, 12)
             .from(begun, FormerReplicaChecks::isMovingBack, Search.deep(BOUNDS, 200, 6_000), 2);
-    return Check.named("store.former-replicas.moved-back")
-        .of(ReshardingChecks.store(SITES, PlacementScenario.CALM))
+    return Check.named(sites.variantOf("store.former-replicas.moved-back"))
+        .of(ReshardingChecks.store(sites, PlacementScenario.CALM))
         .within(
             PlacementPieces.anyOperator(SITES.nodes(), moves, 1)
                 .watchedBy("restored nodes", RestoredNodes::new))
@@ -145,11 +151,8 @@ final class FormerReplicaChecks {
   }
 
   /** The shard's log has grown, and the topology may not say so yet. */
-  private static Check duringGrowth() {
+  private static Check duringGrowth(PlacementScenario placementScenario) {
     String grown = "the shard's log has two members, and the topology one";
-    var placementScenario =
-        new PlacementScenario(
-            PlacementScenario.of(2, List.of(1), List.of(List.of(0))).founding(), 2, 0);
     Predicate<View> hasGrown =
         view ->
             StoreScenario.started(view, ReplicaGroup.nameOf(0), List.of(1)).stream()
@@ -163,7 +166,7 @@ final class FormerReplicaChecks {
                     .orElseThrow()
                     .task()
                     .isPresent();
-    return Check.named("store.former-sole-member.mid-move")
+    return Check.named(placementScenario.variantOf("store.former-sole-member.mid-move"))
         .of(ReshardingChecks.store(placementScenario, PlacementScenario.CALM))
         .within(
             PlacementPieces.anyOperator(placementScenario.nodes(), List.of(), 0)

@@ -60,23 +60,34 @@ final class FaultDomainChecks {
 
   static List<Check> all() {
     return List.of(
-        asked("zones.kept", SPREAD)
-            .invariant("no group is aimed at two nodes of one zone", FaultDomainChecks::isSpread)
-            .finishes("every change ends", SPREAD::isSettled)
-            .reachesMark("balancing move begun", "drain move begun", "shard split"),
-        asked("zones.given-later", SPREAD.inZones("abbba"))
-            .finishes(
-                "every group is spread over the zones",
-                view -> SPREAD.isSettled(view) && isSpread(view))
-            .reachesMark("move between zones begun"),
+        zonesKept(SPREAD),
+        zonesKept(SPREAD.stagingMoves()).reachesMark("newcomers caught up"),
+        zonesGivenLater(SPREAD),
+        zonesGivenLater(SPREAD.stagingMoves()).reachesMark("newcomers caught up"),
         slowNode());
+  }
+
+  private static Check zonesKept(PlacementScenario sites) {
+    return asked("zones.kept", sites)
+        .invariant("no group is aimed at two nodes of one zone", FaultDomainChecks::isSpread)
+        .finishes("every change ends", sites::isSettled)
+        .reachesMark("balancing move begun", "drain move begun", "shard split");
+  }
+
+  private static Check zonesGivenLater(PlacementScenario sites) {
+    return asked("zones.given-later", sites.inZones("abbba"))
+        .finishes(
+            "every group is spread over the zones", view -> sites.isSettled(view) && isSpread(view))
+        .reachesMark("move between zones begun");
   }
 
   private static Check asked(String name, PlacementScenario scenario) {
     List<TopologyChange> changes =
         List.of(new TopologyChange.Split(1, Optional.empty()), new TopologyChange.Drain(3));
     return check(
-        name, scenario.withModels(PolicyChecks.TRUSTING, 1, PolicyChecks.DIRECTORY), changes);
+        scenario.variantOf(name),
+        scenario.withModels(PolicyChecks.TRUSTING, 1, PolicyChecks.DIRECTORY),
+        changes);
   }
 
   private static Check slowNode() {

@@ -1,5 +1,6 @@
 package dev.piecewise.store.placement.checks;
 
+import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Outage;
 import dev.piecewise.checker.Search;
@@ -15,25 +16,34 @@ final class NodeOutageChecks {
   /** It holds a shard, and never leads the directory. */
   private static final int VICTIM = 3;
 
+  private static final Bounds BOUNDS = PlacementChecks.STORM.crashes(1).damagedDisks(0);
+
   private NodeOutageChecks() {}
 
   static List<Check> all() {
+    return List.of(
+        outages(PlacementChecks.LARGE),
+        outages(PlacementChecks.LARGE.stagingMoves())
+            .reachesMark("newcomers caught up")
+            .search(Search.deep(BOUNDS, 200, 900)));
+  }
+
+  private static Check outages(PlacementScenario sites) {
     List<Integer> directory = List.of(0, 1, 2);
     List<TopologyChange> changes = List.of(new TopologyChange.Move(0, List.of(0, 1, VICTIM)));
-    return List.of(
-        Check.named("placement.progress.outages")
-            .of(PlacementChecks.LARGE.withModels(PlacementScenario.RESTLESS, 0, directory))
-            .within(PlacementPieces.anyOperator(directory, changes, 1))
-            .faults(PlacementChecks.FAULTS)
-            .patience(30_000)
-            .finishesDespite(
-                Outage.stoppedNode(VICTIM), "a dead node is replaced", NodeOutageChecks::isReplaced)
-            .finishesDespite(
-                Outage.hungDisk(VICTIM),
-                "a node whose disk hangs is replaced",
-                NodeOutageChecks::isReplaced)
-            .reachesMark("repair begun", "move aimed anew")
-            .search(Search.deep(PlacementChecks.STORM.crashes(1).damagedDisks(0), 100, 300)));
+    return Check.named(sites.variantOf("placement.progress.outages"))
+        .of(sites.withModels(PlacementScenario.RESTLESS, 0, directory))
+        .within(PlacementPieces.anyOperator(directory, changes, 1))
+        .faults(PlacementChecks.FAULTS)
+        .patience(30_000)
+        .finishesDespite(
+            Outage.stoppedNode(VICTIM), "a dead node is replaced", NodeOutageChecks::isReplaced)
+        .finishesDespite(
+            Outage.hungDisk(VICTIM),
+            "a node whose disk hangs is replaced",
+            NodeOutageChecks::isReplaced)
+        .reachesMark("repair begun", "move aimed anew")
+        .search(Search.deep(BOUNDS, 100, 300));
   }
 
   private static boolean isReplaced(View view) {

@@ -41,7 +41,13 @@ final class OldDiskChecks {
 
   static List<Check> all() {
     return List.of(
-        anyDisks(), anyCrashes(), powerCut(), newWitness(), hungWitness(), staleRecord());
+        anyDisks(),
+        anyCrashes(SITES),
+        duringStagedMoves(),
+        powerCut(),
+        newWitness(),
+        hungWitness(),
+        staleRecord());
   }
 
   /** Every start follows an unknown end, and each node records its own marks. */
@@ -64,7 +70,7 @@ final class OldDiskChecks {
   }
 
   private static Check anyDisks() {
-    return safety("placement.old-disks", MOVES)
+    return safety("placement.old-disks", SITES)
         .faults(Faults.lossy().crashing(Crash.INTACT_DISK, Crash.OLDER_DISK))
         .reaches("two disks are found old", view -> monitor(view).warned() == 2)
         .reaches(
@@ -74,11 +80,18 @@ final class OldDiskChecks {
         .search(Search.deep(STORM.crashes(6).damagedDisks(4), 3_000, 400));
   }
 
-  private static Check anyCrashes() {
-    return safety("placement.old-disks.erased-too", MOVES)
+  private static Check anyCrashes(PlacementScenario sites) {
+    return safety("placement.old-disks.erased-too", sites)
         .faults(FAULTS)
         .reachesMark("old disk found")
         .search(Search.deep(STORM.crashes(6).damagedDisks(3), 1_000, 400));
+  }
+
+  /** Its runs are longer, so that more get through both stages. */
+  private static Check duringStagedMoves() {
+    return anyCrashes(SITES.stagingMoves())
+        .reachesMark("newcomers caught up", "shard moved")
+        .search(Search.deep(STORM.crashes(6).damagedDisks(3), 300, 1_200));
   }
 
   private static Check newWitness() {
@@ -131,10 +144,10 @@ final class OldDiskChecks {
         .anyMatch(TopologyChange.SetWitness.class::isInstance);
   }
 
-  private static Check safety(String name, List<TopologyChange> changes) {
-    return Check.named(name)
-        .of(watched(SITES))
-        .within(PlacementPieces.anyOperator(DIRECTORY, changes, 1))
+  private static Check safety(String name, PlacementScenario sites) {
+    return Check.named(sites.variantOf(name))
+        .of(watched(sites))
+        .within(PlacementPieces.anyOperator(DIRECTORY, MOVES, 1))
         .invariant("no replica counts on an old disk", OldDiskMonitor::noOldDiskCounts)
         .invariant("an intact disk is never taken for old", OldDiskMonitor::noFalseAlarm)
         .invariant("nodes are told only what the witness has", OldDiskChecks::isWitnessed);

@@ -128,6 +128,11 @@ public record PlacementScenario(
         founding, replicas, spares, hung, restartRules, ClusterVersion.STAGED_MOVES);
   }
 
+  /** The name of a check that runs both with and without {@link #stagingMoves}. */
+  public String variantOf(String check) {
+    return version.equals(ClusterVersion.FIRST) ? check : check + ".staged-moves";
+  }
+
   /** The model of the witness, which placement needs beside it. */
   public Piece witness() {
     return PlacementPieces.witness(nodes(), hung);

@@ -63,7 +63,8 @@ final class PolicyChecks {
         anything("at-once", UNEVEN, 3).reachesMark("request held up", "drain move begun"),
         anything("short-of-nodes", SHORT, 2),
         prompt(),
-        repairs(),
+        repairs(LARGE),
+        repairs(LARGE.stagingMoves()).reachesMark("newcomers caught up"),
         repairsPastStuckOnes(),
         AutoSplitterCheck.check());
   }
@@ -107,9 +108,9 @@ final class PolicyChecks {
         && UNEVEN.isSettled(view);
   }
 
-  private static Check repairs() {
-    return Check.named("placement.repairs")
-        .of(LARGE.onModels(PlacementScenario.RESTLESS, SPLITS))
+  private static Check repairs(PlacementScenario sites) {
+    return Check.named(sites.variantOf("placement.repairs"))
+        .of(sites.onModels(PlacementScenario.RESTLESS, SPLITS))
         .within(
             PlacementPieces.choosingOperator(
                 List.of(0),
@@ -121,7 +122,7 @@ final class PolicyChecks {
                 2))
         .faults(Faults.lossy().crashing(Crash.FOR_GOOD).onNodes(1, 2, 3, 4))
         .patience(30_000)
-        .finishes("every change ends, and a node that is gone is replaced", LARGE::isSettled)
+        .finishes("every change ends, and a node that is gone is replaced", sites::isSettled)
         .reaches("a node is gone", view -> view.crashes() == 1)
         .reachesMark("repair begun")
         .search(Search.deep(STORM.crashes(1), 40, 500));

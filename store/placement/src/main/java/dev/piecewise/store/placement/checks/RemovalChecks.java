@@ -47,19 +47,26 @@ final class RemovalChecks {
   private RemovalChecks() {}
 
   static List<Check> all() {
-    return List.of(afterADrain(), afterALoss(), whileItReports());
+    return List.of(
+        afterADrain(FOUR),
+        afterADrain(FOUR.stagingMoves()).reachesMark("newcomers caught up"),
+        afterALoss(recovered()),
+        afterALoss(recovered().stagingMoves())
+            .reachesMark("newcomers caught up")
+            .search(Search.deep(STORM.crashes(2), 40, 2_000)),
+        whileItReports());
   }
 
-  private static Check afterADrain() {
-    return Check.named("placement.removal.after-a-drain")
-        .of(PlacementScenario.showingOnly(Placement.DESK, FOUR.withModels(TRUSTING, 1, DIRECTORY)))
-        .refines(PlacementPieces.modelWithoutExcuses(FOUR.founding(), FOUR.replicas()))
+  private static Check afterADrain(PlacementScenario sites) {
+    return Check.named(sites.variantOf("placement.removal.after-a-drain"))
+        .of(PlacementScenario.showingOnly(Placement.DESK, sites.withModels(TRUSTING, 1, DIRECTORY)))
+        .refines(PlacementPieces.modelWithoutExcuses(sites.founding(), sites.replicas()))
         .within(PlacementPieces.choosingOperator(List.of(0, 1, 2), RETIREMENT, 2))
         .faults(FAULTS)
         .patience(30_000)
         .finishes(
             "every change ends, and only holders have replicas",
-            view -> FOUR.isSettled(view) && TopologyGoals.isTidy(view))
+            view -> sites.isSettled(view) && TopologyGoals.isTidy(view))
         .reaches("a removal comes too early", view -> said(refusal(Reason.NOT_DRAINED), view))
         .reaches("a removed node is asked for", view -> said(refusal(Reason.NODE_REMOVED), view))
         .reaches("a new node has its address", view -> said(new ChangeOutcome.Joined(4), view))
@@ -70,13 +77,15 @@ final class RemovalChecks {
    * Starts from what a recovery leaves: shard 0 has one surviving member, shard 1 has two, and a
    * third node joins only later.
    */
-  private static Check afterALoss() {
+  private static PlacementScenario recovered() {
     Topology whole =
         PlacementScenario.of(4, DIRECTORY, List.of(List.of(2, 3, 0), List.of(1, 2, 0))).founding();
     List<ClusterMember> lost = List.of(removed(whole, 2), removed(whole, 3));
-    var placementScenario =
-        new PlacementScenario(whole.with(new Topology(whole.epoch(), lost, List.of())), 3, 1);
-    return Check.named("placement.removal.after-a-loss")
+    return new PlacementScenario(whole.with(new Topology(whole.epoch(), lost, List.of())), 3, 1);
+  }
+
+  private static Check afterALoss(PlacementScenario placementScenario) {
+    return Check.named(placementScenario.variantOf("placement.removal.after-a-loss"))
         .of(
             PlacementScenario.showingOnly(
                 Placement.DESK, placementScenario.withModels(TRUSTING, 1, DIRECTORY)))
