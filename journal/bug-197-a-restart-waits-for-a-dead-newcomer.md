@@ -28,10 +28,11 @@ A restart waits for no guest that an order has never named.
 | Move one node at a time | It copies in series, and leaves two replicas in one zone or a move half undone |
 
 **What is still awaited** are two newcomers that die after both have caught up, since they can then have voted. Any two of a move that began at version 1 are awaited too.
+[A script](../testing/known-issues/scripts/replication/two-newcomers-die-after-their-copy.py) shows the first on real processes.
 
 **Cost.** A move takes one more change of the topology. If the directory or the witness is out when the copy ends, the newcomers get their votes only once it is back.
 Members whose disks go back to the first stage *together with the witness*, or without one, no longer wait for the newcomers. They serve as disks from just before the move always did, which is the promises' first limit.
 
 **Tests.** `store.electors.two-newcomers` finds the stall when `learners-are-awaited` puts it back, and has a twin for the directory's own move. `placement.refines-model.staged-moves` finds `move-ordered-while-it-copies`.
 `store.staged-moves.*` run the whole store through damaged disks. `StagedMoveTest` has the electors of each stage, and `LocalRestartTest` one and two dead newcomers on real processes.
-The older checks stay at version 1, so their stored runs still show their bugs.
+The older checks stay at version 1, so their stored runs still show their bugs. Those of old disks, former replicas, removal, zones, outages and repairs have twins at version 2, whose names end in `.staged-moves`.
