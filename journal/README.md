@@ -451,7 +451,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B308 | [States that differed in a record's identity were merged](bug-308-identity-of-records.md) | Fixed |
 | B309 | [A pass outlived an edit of an XML file, or one with an old time stamp](bug-309-edits-not-seen.md) | Fixed |
 | B310 | [`replay` passed while the bug was there](bug-310-replay-passes-a-bug.md) | Fixed |
-| B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed, but for large fields |
+| B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed |
 | B312 | [`SearchingValidator` failed a correct recording](bug-312-mapping-ignored.md) | Fixed |
 | B313 | [An endless timer crashed `check`, and an iterator got a false report](bug-313-endless-timer-and-iterator.md) | Fixed |
 | B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Fixed in part |
@@ -527,19 +527,24 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B396 | [`witness FOLDER` revived originals that clones had replaced](bug-396-a-new-witness-revives-originals.md) | Fixed |
 | B397 | [One read that hung cut a node off from the witness](bug-397-one-hung-read-cuts-off-the-witness.md) | Fixed |
 | B398 | [Disks that were refilled without the directory could go back unnoticed](bug-398-unrecorded-disks-go-back.md) | Fixed |
-| B399 | [A restart without the share silences a peer's report of a clone](bug-399-a-restart-silences-a-report.md) | Open |
+| B399 | [A restart without the share silenced a peer's report of a clone](bug-399-a-restart-silences-a-report.md) | Fixed, but for a clone with a lower serial that goes on record late |
+| B400 | [`witness FOLDER` revived originals that had no lease](bug-400-a-witness-behind-a-cut.md) | Fixed |
 | B402 | [redis-py was left blocked behind its own replies](bug-402-blocked-behind-its-replies.md) | Fixed |
 | B403 | [The rest of a refused `MULTI` ran as single commands](bug-403-half-a-refused-multi.md) | Fixed |
 | B404 | [The Java client's `keys` threw during an upgrade](bug-404-keys-during-an-upgrade.md) | Fixed, but for scans of many pages |
+| B405 | [An eviction made Lettuce run half a MULTI](bug-405-eviction-runs-half-a-multi.md) | Fixed |
+| B406 | [One paused program had the replies of all other libraries refused](bug-406-stalled-readers-block-the-others.md) | Fixed, within the node's memory |
 | B409 | [With slow disks on all members, a shard refused its reads](bug-409-slow-disks-refuse-reads.md) | Fixed |
 | B410 | [A demoted member cannot stand in for a voter that dies](bug-410-a-demoted-member-cannot-stand-in.md) | Open |
 | B411 | [After a restart, one side of a split waits for the other](bug-411-a-parent-waits-for-its-child.md) | Open |
 | B412 | [After a restart of all nodes, wide transactions keep their keys](bug-412-wide-attempts-after-a-restart.md) | Open |
+| B413 | [A guest that was given up for dead returns, and gets a vote](bug-413-a-dead-guest-returns.md) | It loses no commit within the promises |
 | B416 | [Cold local nodes on few cores refused requests](bug-416-cold-nodes-on-few-cores.md) | Fixed where `up`'s nodes outnumber the cores |
 | B417 | [A small write was refused behind a crowd of wide requests](bug-417-small-write-behind-a-crowd.md) | Fixed |
 | B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
 | B423 | [A read showed half of a committed wide transaction](bug-423-a-read-passes-an-announced-commit.md) | Fixed |
 | B428 | [A no that was never committed hid a transaction from `recover`](bug-428-an-uncommitted-no.md) | Fixed |
+| B429 | [A yes that was never committed makes `recover` apply half a transaction](bug-429-an-uncommitted-yes.md) | Open |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
@@ -555,7 +560,13 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B449 | [A small constant table made correct code a hang](bug-449-constant-table-slows-a-search.md) | Fixed |
 | B450 | [A library's lost message arrived as a copy](bug-450-lost-message-arrives-as-a-copy.md) | Fixed |
 | B451 | [Comparators and shortcuts on strings were violations](bug-451-shortcuts-on-strings-are-refused.md) | Fixed |
-| B452 | [`==` before `equals` passed though it told equal values apart](bug-452-any-equals-made-a-shortcut.md) | Fixed in part |
-| B453 | [`compareAndSet` told equal values apart unnoticed](bug-453-compare-and-set-by-identity.md) | Fixed in part |
+| B452 | [`==` before `equals` passed though it told equal values apart](bug-452-any-equals-made-a-shortcut.md) | Fixed |
+| B453 | [`compareAndSet` told equal values apart unnoticed](bug-453-compare-and-set-by-identity.md) | Fixed |
 | B454 | [A parallel stream from `StreamSupport` was not refused](bug-454-parallel-stream-from-a-spliterator.md) | Fixed |
 | B455 | [An exit on a thread that inherits nothing ended `check` with 0](bug-455-exit-on-a-thread-that-inherits-nothing.md) | Fixed |
+| B456 | [A static table passed if it was a subclass of a map, or a buffer](bug-456-static-subclass-of-a-map.md) | Fixed |
+| B457 | [A handler could start a thread through a subclass or an `Executor`](bug-457-thread-by-another-name.md) | Fixed |
+| B458 | [An `IdentityHashMap` told equal values apart unnoticed](bug-458-identity-map-of-values.md) | Fixed |
+| B459 | [The gate passed though a kept run wrote a static field](bug-459-kept-run-writes-a-static.md) | Fixed |
+| B460 | [A partial sample hid that the runs to goals were missing](bug-460-empty-folder-of-goals.md) | Fixed |
+| B461 | [A kept run blamed code beyond the bounds of its stage](bug-461-kept-run-beyond-its-stage.md) | Fixed |

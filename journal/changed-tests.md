@@ -1088,7 +1088,18 @@ An independent review read the changes to existing tests, checks, models, plante
 | `RollingUpgradeTest`, `AbsurdPeerTest`, `BackupAudit`, `SecondJvmTest`, `LauncherTest`, `SecretTest`, `GenerationTest`, `WitnessStoreTest`, `DiskWatchdogTest`, `NodeLeaseTest` and the fixtures | They follow a version, a flag, a signature or a replaced mechanism |
 | Seven patches and three traces | They follow the code. Each trace has its check and its violation as before |
 
+## The fixes of B388 to B429
+
+Independent tests read the changed tests of each group. All were as strict or stricter, but for these.
+
+| Change | Judgement |
+|---|---|
+| `CursorCipherTest` ran only with the cursors' own key | Weaker for version 1. Two of its three checks run in both modes again; the whole scan of a crowded slot does not |
+| B416 takes C2 from every test that has more nodes than cores | Within the rule, since the launcher changed and the tests got their limits back. It does change their timing |
+
 ## Not yet reviewed
+
+The new check `lease.earlier-clone` failed in its first form, and was narrowed to a clone that is on record before the process starts. What it leaves out is the rest of B399.
 
 `OrderlyCloseTest` demands a clean close of a short pipeline of redis-py only after 5 s of silence (B372). That is stricter for safety, and `-INDOUBT` comes more often. The review's own changes have had no second reader either.
 
