@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
@@ -294,6 +295,8 @@ final class Losses {
                         thinned,
                         reader,
                         unconfirmed::add))
+            // No table goes back to before its restore.
+            .map(it -> Math.max(it, RestoredHistory.STAMP + 1))
             .orElse(0L);
     // A decline holds keys too.
     votes.removeAll(unconfirmed);
