@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
@@ -276,6 +277,8 @@ final class Losses {
             .source()
             .map(
                 it -> read(it, forgotten -> forgotten, AttemptEvidence.FROM_VOTES, thinned, reader))
+            // No table goes back to before its restore.
+            .map(it -> Math.max(it, RestoredHistory.STAMP + 1))
             .orElse(0L);
     return new Kept(forgottenBelow, thinned, votes);
   }

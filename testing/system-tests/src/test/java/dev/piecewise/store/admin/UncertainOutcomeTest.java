@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
@@ -116,6 +117,44 @@ class UncertainOutcomeTest {
       assertHalvesStay(client);
       assertUncertain(insist(client, parted));
       assertThat(insist(client, "GET", "x")).isEqualTo(new Reply.Bulk("-30"));
+    }
+  }
+
+  /** B389. The payer's slots are split off, and both of the restored shards are then lost. */
+  @Test
+  void aRestoredTransferIsListedOnceItsIdIsLost() throws Exception {
+    Path backup = copies.resolve("backup");
+    try (var cluster = TestCluster.start(copies.resolve("original"), 3, 2);
+        Client client = cluster.connect(0)) {
+      assertThat(pay(client, LOST_ID)).isEqualTo(COMMITTED);
+      assertThat(insist(client, "TXN", "{a}declined", "ADDMIN", "b", "-1", "0"))
+          .isNotEqualTo(COMMITTED);
+      cluster.run("backup", "--to", backup).succeeds();
+    }
+    Verb.run("restore", "--from", backup, "--dir", dir, "--nodes", 5).succeeds();
+    try (var cluster = TestCluster.resume(dir, "--no-balance", "--repair-after=3600")) {
+      int child =
+          cluster
+              .run("split", 0, "--at", Slots.of(Bytes.of("b")), "--timeout=1m", "--json")
+              .succeeds()
+              .json()
+              .get("child")
+              .asInt();
+      cluster.run("move", child, "--to", "0,1,2").succeeds();
+      cluster.run("move", 0, "--to", "3,4,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,2").succeeds();
+      cluster.awaitErasures();
+      cluster.awaitHealthy();
+      List.of(2, 3, 4).forEach(cluster::kill);
+
+      var report = cluster.run("recover", "--lost", "2,3,4", "--accept-data-loss", "--json");
+
+      try (Client client = cluster.connect(0)) {
+        assertUncertain(pay(client, LOST_ID));
+        assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("-30"));
+      }
+      assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
+          .containsExactly(LOST_ID);
     }
   }
 

@@ -1,9 +1,9 @@
-"""A cluster is restored from a backup, and then loses every replica of the shard that has an old transfer's id.
-The transfer's resend must not debit the payer again."""
+"""A cluster is restored from a backup, and then loses every replica of the shard that has an old transfer's payee.
+Its id and its payer survive, and `recover` must list it."""
 from scenes import *
 
 c = Nodes(3, 2)
-pay = ["TXN", "{a}payment", "ADD", "b", -30, "ADD", "a", 30]
+pay = ["TXN", "{b}payment", "ADD", "b", -30, "ADD", "a", 30]
 need(insist(0, "SET", "b", 100) == "OK" and insist(0, *pay) == "COMMITTED", "the transfer")
 need(c.verb("backup", "--to", c.root + "/backup").returncode == 0 and c.verb("down").returncode == 0, "the backup")
 c.dir, c.n = c.root + "/restored", 5
@@ -15,5 +15,5 @@ need(c.wait(60), "the moves")
 time.sleep(15)  # The former replicas are erased.
 c.kill(2, 3, 4)
 need((p := c.recover("--lost", "2,3,4")).returncode == 0 and "EMPTY" in p.out, "a recovery with no survivor")
-resend, payer = insist(0, *pay), insist(0, "GET", "b")
-finish(int(payer != "70"), "listed: %s; the resend gets %r, and the payer has %s of 100" % ("{a}payment" in p.out, resend, payer))
+listed = "{b}payment" in p.out
+finish(int(not listed), "listed: %s; the resend gets %r, and the payee has %s" % (listed, insist(0, *pay), insist(0, "GET", "a")))
