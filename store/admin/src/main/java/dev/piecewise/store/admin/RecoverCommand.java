@@ -278,8 +278,8 @@ public final class RecoverCommand implements Callable<Integer> {
               case NONE_EXPECTED -> "nothing is lost, unless a surviving folder is an old copy";
               case LATEST_WRITES -> "its latest writes may be lost";
               case PARTS_OF_WRITES ->
-                  "it was being copied, so some of its keys are newer than others, and its latest"
-                      + " writes may be lost IN PART";
+                  "it was being copied, so some of its keys may be newer than others, and its"
+                      + " latest writes may be lost IN PART";
               case EVERYTHING -> "no replica survived, so it is EMPTY";
             });
   }

@@ -63,6 +63,9 @@ final class SnapshotReceiver {
     if (!chunk.from().equals(next) || chunk.position() < atLeast) {
       return false;
     }
+    if (!keepReplacedRows(chunk, table, context)) {
+      return false;
+    }
     next = chunk.to();
     position = Math.min(position, chunk.position());
     attempts = 0;
@@ -76,6 +79,20 @@ final class SnapshotReceiver {
     Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
     table.skipTo(position, stamp, context.disk());
+    return true;
+  }
+
+  /** Returns whether all are kept. If not, the chunk is asked for again, which paces the work. */
+  private boolean keepReplacedRows(
+      SnapshotTransfer.Chunk chunk, StoredTable table, Context context) {
+    if (table.hasRowsToKeepUnder(chunk)) {
+      burstBytes += table.keepRowsUnder(chunk, context.disk());
+    }
+    if (table.hasRowsToKeepUnder(chunk)) {
+      attempts = 0;
+      askOrWait(context);
+      return false;
+    }
     return true;
   }
 

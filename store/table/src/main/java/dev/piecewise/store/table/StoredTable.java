@@ -4,7 +4,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,8 @@ import java.util.Optional;
  * position, unless a later committed command writes that key</b>. Applying the next command keeps
  * this true, and so does replacing any range with that of a replica which is further on. At the end
  * of the log the table is therefore exact, and a copy needs no staging area, no frozen source, and
- * no clearing up after a crash.
+ * no clearing up after a crash. Only a forced restart, which ends the log early, needs the {@link
+ * BeforeImage}.
  */
 public final class StoredTable {
   /** Holds the position, as a {@code Long}, beyond the reach of the client's keys. */
@@ -29,8 +29,7 @@ public final class StoredTable {
   /** Holds the latest position of any copied rows. Before that, the table is not exact. */
   private static final Bytes COPIED_KEY = Table.END.concat(Bytes.of("copied"));
 
-  private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
-
+  private final BeforeImage beforeImage = new BeforeImage();
   private long position;
   private long stamp;
   private long exactFrom;
@@ -51,12 +50,17 @@ public final class StoredTable {
     exactFrom = disk.get(COPIED_KEY) instanceof Long stored ? stored : 0;
     stamp = disk.get(STAMP_KEY) instanceof Long stored ? stored : Log.NO_STAMP;
     position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
+    beforeImage.recover(position, disk);
   }
 
   /** The position goes into the same write as the rows, so no crash can part them. */
   void apply(long next, TableBatch tableBatch, Disk disk) {
     Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
-    disk.write(stamped(tableBatch.changes(), tableBatch.stamp()), new Disk.Put(POSITION_KEY, next));
+    List<Disk.Change> changes =
+        beforeImage.exists() && next < exactFrom
+            ? beforeImage.updatedAfter(tableBatch.changes(), next)
+            : beforeImage.discardedAfter(tableBatch.changes());
+    disk.write(stamped(changes, tableBatch.stamp()), new Disk.Put(POSITION_KEY, next));
     position = next;
   }
 
@@ -73,7 +77,8 @@ public final class StoredTable {
 
   List<Disk.Row> answer(Table.Query query, Disk disk) {
     return switch (query) {
-      case Table.Scan scan -> page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
+      case Table.Scan scan ->
+          Page.read(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk).rows;
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {
@@ -95,47 +100,33 @@ public final class StoredTable {
         : Optional.empty();
   }
 
-  private static List<Disk.Row> page(Bytes from, Bytes to, int limit, long mostBytes, Disk disk) {
-    var page = new Page(limit, mostBytes);
-    if (!page.isFull()) {
-      disk.scanWhile(from, to, page::take);
-    }
-    return page.rows;
-  }
-
-  /** Ends with the row that fills it. A row may have many megabytes, so none is read on a guess. */
-  private static final class Page {
-    final List<Disk.Row> rows = new ArrayList<>();
-    private final int limit;
-    private long bytesLeft;
-
-    Page(int limit, long mostBytes) {
-      this.limit = limit;
-      bytesLeft = mostBytes;
-    }
-
-    boolean isFull() {
-      return rows.size() >= limit || (bytesLeft <= 0 && !rows.isEmpty());
-    }
-
-    /** Returns whether there is room for more. */
-    boolean take(Disk.Row row) {
-      rows.add(row);
-      bytesLeft -= SizeEstimates.of(row.key(), row.value());
-      return !isFull();
-    }
-  }
-
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
   SnapshotTransfer.Chunk chunk(Bytes from, int bytes, Disk disk) {
-    List<Disk.Row> rows = page(from, Table.END, Integer.MAX_VALUE, bytes, disk);
-    List<Disk.Row> next = disk.scan(after(rows, from), Table.END, 1);
+    Page page = Page.read(from, Table.END, Integer.MAX_VALUE, bytes, disk);
+    List<Disk.Row> rows = page.rows;
+    List<Disk.Row> next = disk.scan(rows.isEmpty() ? from : page.afterLastRow(), Table.END, 1);
     return new SnapshotTransfer.Chunk(
         from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position, stamp);
   }
 
-  private static Bytes after(List<Disk.Row> rows, Bytes from) {
-    return rows.isEmpty() ? from : rows.getLast().key().concat(LEAST_SUFFIX);
+  /**
+   * Whether a chunk must wait for {@link #keepRowsUnder}. A table that is blank, or inexact
+   * already, has no state that is worth going back to.
+   */
+  boolean hasRowsToKeepUnder(SnapshotTransfer.Chunk chunk) {
+    return beforeImage.exists()
+        ? !beforeImage.covers(chunk.to())
+        : position > 0 && position >= exactFrom && chunk.position() > position;
+  }
+
+  /** Keeps one page, and returns its size. */
+  long keepRowsUnder(SnapshotTransfer.Chunk chunk, Disk disk) {
+    return beforeImage.extend(chunk.to(), position, disk);
+  }
+
+  /** Undoes a page of an unfinished copy, and returns where the next begins. */
+  Optional<Bytes> undoCopy(Bytes from, Disk disk) {
+    return beforeImage.putBack(from, disk);
   }
 
   void replaceRange(SnapshotTransfer.Chunk chunk, Disk disk) {
@@ -170,7 +161,9 @@ public final class StoredTable {
    */
   void skipTo(long copied, long itsStamp, Disk disk) {
     Require.that(copied >= position, "the position never goes back");
-    disk.write(stamped(List.of(), itsStamp), new Disk.Put(POSITION_KEY, copied));
+    disk.write(
+        stamped(beforeImage.discardedAfter(List.of()), itsStamp),
+        new Disk.Put(POSITION_KEY, copied));
     position = copied;
   }
 }

@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.model.LogModel;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
+import dev.piecewise.store.table.BeforeImage;
 import dev.piecewise.store.table.StoredTable;
 import dev.piecewise.store.table.TableBatch;
 import dev.piecewise.store.table.TableReplica;
@@ -23,9 +24,24 @@ public final class TableStates {
 
   /** One replica, beside the commands that it has and has not applied. */
   private record Replica(
-      Map<Bytes, Object> rows, List<TableBatch> applied, List<TableBatch> later) {
+      Map<Bytes, Object> disk, List<TableBatch> applied, List<TableBatch> later) {
     /** The keys whose rows are not what the applied commands would have left. */
     List<Bytes> oddKeys() {
+      return oddKeysOf(new TreeMap<>(disk).headMap(Table.END));
+    }
+
+    boolean hasAWrongImage() {
+      if (!(disk.get(BeforeImage.END_KEY) instanceof Bytes end)) {
+        return false;
+      }
+      var all = new TreeMap<>(disk);
+      var undone = new TreeMap<>(all.subMap(end, Table.END));
+      all.subMap(BeforeImage.ROWS, BeforeImage.END_KEY)
+          .forEach((row, value) -> undone.put(BeforeImage.keyIn(row), value));
+      return !oddKeysOf(undone).isEmpty();
+    }
+
+    private List<Bytes> oddKeysOf(Map<Bytes, Object> rows) {
       TableContents tableContents = TableContents.EMPTY;
       for (TableBatch tableBatch : applied) {
         tableContents = tableContents.after(tableBatch.changes());
@@ -54,6 +70,10 @@ public final class TableStates {
   public static boolean noRowIsBehind(
       View view, String log, List<Integer> nodes, List<?> committed) {
     return replicas(view, log, nodes, committed).noneMatch(Replica::isBehind);
+  }
+
+  static boolean undoingACopyIsExact(View view) {
+    return !any(view, Replica::hasAWrongImage);
   }
 
   static boolean aRowIsAhead(View view) {
@@ -86,7 +106,7 @@ public final class TableStates {
         .map(
             disk ->
                 new Replica(
-                    new TreeMap<>(disk).headMap(Table.END),
+                    disk,
                     batches.subList(0, position(disk)),
                     batches.subList(position(disk), batches.size())));
   }
