@@ -18,7 +18,7 @@
 | The first parts in slot order are the backups | A coordinator that dies in mid-send leaves just those decided, or just the last without the attempt |
 | The first backup asks after 200 ms | A question makes a shard refuse a part that has not come. A claim with a receipt is sent only after the other votes, so slow attempts would never commit |
 
-**Limits.** New leaders still ask by themselves, so a restart of all nodes resolves wide attempts at the old cost. So does an attempt whose eight backups all lack it or have decided it.
+**Limits.** A leader that takes over from a running one still asks by itself, at the old cost. [One that follows a restart](bug-412-wide-attempts-after-a-restart.md) does not. All parts also ask about an attempt whose eight backups all lack it or have decided it.
 
 **Cost.** A wide attempt whose parts take over 0.8 s to arrive is aborted and tried again. A coordinator that loses a vote with large results, and asks again after a backup's decision, answers `-INDOUBT`.
 

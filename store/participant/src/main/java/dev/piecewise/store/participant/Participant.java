@@ -111,6 +111,9 @@ public final class Participant implements Machine<Object> {
 
   private int leader = Shard.NO_LEADER;
 
+  /** Since its node started. Kept only where there are enough shards for it to matter. */
+  private boolean hasKnownALeader;
+
   /** Null while following. */
   private ShardLeader shardLeader;
 
@@ -284,12 +287,20 @@ public final class Participant implements Machine<Object> {
   private void hearTable(Table.Reply reply, Context context) {
     switch (reply) {
       case Table.BecameLeader leadership -> {
+        boolean followsARestart = !hasKnownALeader;
         changeLeader(context.self().node(), context);
         listedIds.recover(context.disk());
         uncheckedSlots.begin(leadership.start());
         shardLeader =
             new ShardLeader(
-                shard, foundedWith, map, leadership, fetcher, listedIds, participantSettings);
+                shard,
+                foundedWith,
+                map,
+                leadership,
+                followsARestart,
+                fetcher,
+                listedIds,
+                participantSettings);
         shardLeader.begin(context);
       }
       case Table.BecameFollower(int node) ->
@@ -380,6 +391,7 @@ public final class Participant implements Machine<Object> {
       early.clear();
     }
     leader = node;
+    hasKnownALeader |= node != Shard.NO_LEADER && map.ranges().size() > PeerShard.NARROW_PEERS;
     clients.forEach(client -> advise(client, context));
     if (leader != Shard.NO_LEADER) {
       clients.clear();

@@ -94,7 +94,7 @@ final class PreparedTransactions {
     /** Whether its vote is on record with values that are worth dropping. */
     final boolean keepsValues;
 
-    /** Null unless it is one. A new leader is none, since the other parts have mostly decided. */
+    /** Null unless it is one. */
     final BackupCoordinator backup;
 
     /** What the other parts have said, by slot. */
@@ -109,7 +109,12 @@ final class PreparedTransactions {
     /** Whether another part's vote has been forgotten, so that asking cannot decide it. */
     boolean orphaned;
 
-    Holder(PendingRequest pendingRequest, VoteEvaluator voter, int seat, int patrols) {
+    Holder(
+        PendingRequest pendingRequest,
+        VoteEvaluator voter,
+        int seat,
+        int patrols,
+        boolean mayBeBackup) {
       this.pendingRequest = pendingRequest;
       this.voter = voter;
       this.seat = seat;
@@ -118,7 +123,7 @@ final class PreparedTransactions {
       keepsValues = vote.resultBytes() > ShardRow.OVERHEAD_BYTES && vote.showsValues();
       backup =
           BackupCoordinator.of(pendingRequest.attemptId, pendingRequest.slots, pendingRequest.slot)
-              .filter(_ -> pendingRequest.client != null)
+              .filter(_ -> mayBeBackup)
               .orElse(null);
       patrolsLeft =
           backup == null ? patrols * width() : backup.patrolsBeforeAsking(width(), patrols);
@@ -136,6 +141,14 @@ final class PreparedTransactions {
     int width() {
       int unheard = pendingRequest.slots.size() - 1 - peerVotes.size();
       return Math.max(1, Math.ceilDiv(unheard, PEERS_PER_WAIT));
+    }
+
+    boolean awaitsItsCoordinator() {
+      return gap == 0 && pendingRequest.client != null;
+    }
+
+    boolean isInDoubt() {
+      return !awaitsItsCoordinator() || awaitsItsTurn();
     }
 
     /** Whether it would have asked by now, but for other wide attempts. */
@@ -182,7 +195,7 @@ final class PreparedTransactions {
 
   /** How many of the undecided attempts the peer shards have been asked about, or soon are. */
   int inDoubt() {
-    return (int) holders.values().stream().filter(it -> it.gap > 0 || it.awaitsItsTurn()).count();
+    return (int) holders.values().stream().filter(Holder::isInDoubt).count();
   }
 
   int orphaned() {
@@ -211,7 +224,7 @@ final class PreparedTransactions {
 
   List<Participant.InDoubt> oldestInDoubt(int most) {
     return holders.values().stream()
-        .filter(it -> it.gap > 0 || it.awaitsItsTurn())
+        .filter(Holder::isInDoubt)
         .limit(most)
         .map(
             holder -> {
@@ -265,14 +278,26 @@ final class PreparedTransactions {
             pendingRequest.slots,
             pendingRequest.subtransaction,
             voter));
-    hold(pendingRequest, voter, seat);
+    hold(pendingRequest, voter, seat, true);
   }
 
-  /** Holds an earlier leader's keys again. Its decision has probably gone to that leader. */
-  void recover(RowTask.Recovery recovery, Context context) {
+  /**
+   * Holds an earlier leader's keys again. Its decision has probably gone to that leader, so this
+   * one asks. But after a restart the other parts are likely to be recovering too, and a wide
+   * attempt is left to its backup coordinators at first.
+   */
+  void recover(RowTask.Recovery recovery, boolean followsARestart, Context context) {
     context.mark("recovered an undecided attempt");
     seats.take(recovery.seat());
-    askInTurn(hold(recovery.request(), recovery.undecided().judge(), recovery.seat()), context);
+    PendingRequest request = recovery.request();
+    boolean awaitsBackups =
+        followsARestart && PeerShard.isWide(request.slots) && slotOwnership.owns(request.slot);
+    Holder holder = hold(request, recovery.undecided().judge(), recovery.seat(), awaitsBackups);
+    if (awaitsBackups) {
+      context.mark("left a recovered attempt to its backups");
+    } else {
+      askInTurn(holder, context);
+    }
   }
 
   /**
@@ -449,7 +474,7 @@ final class PreparedTransactions {
       lockManager.patrol(holder.pendingRequest);
       if (--holder.patrolsLeft <= 0) {
         askInTurn(holder, context);
-      } else if (holder.gap == 0 && slotOwnership.patienceFactor() == 1) {
+      } else if (holder.awaitsItsCoordinator() && slotOwnership.patienceFactor() == 1) {
         // Among many coordinators, the pings would outnumber the votes.
         awaited.add(holder.pendingRequest.client.node());
       }
@@ -463,7 +488,7 @@ final class PreparedTransactions {
   /** The timer is slow, or a mere backlog would set every shard asking. This is the quick way. */
   void suspect(int coordinator, Context context) {
     for (Holder holder : holders.values()) {
-      if (holder.gap == 0
+      if (holder.awaitsItsCoordinator()
           && holder.patrolsLeft > holder.patrolsAfterSuspicion()
           && holder.pendingRequest.client.node() == coordinator) {
         context.mark("suspected a coordinator");
@@ -509,10 +534,11 @@ final class PreparedTransactions {
             || holder.peerVotes.containsValue(VoteKind.DECLINED));
   }
 
-  private Holder hold(PendingRequest pendingRequest, VoteEvaluator voter, int seat) {
+  private Holder hold(
+      PendingRequest pendingRequest, VoteEvaluator voter, int seat, boolean mayBeBackup) {
     Require.that(
         pendingRequest.spansShards(), "only an attempt across shards waits for a decision");
-    var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving());
+    var holder = new Holder(pendingRequest, voter, seat, patience.beforeResolving(), mayBeBackup);
     // A wide attempt waits longer already, and its keys stay locked meanwhile.
     int patrolsAmongMany =
         Math.ceilDiv(slotOwnership.patienceFactor(), 2) * patience.beforeResolving();

@@ -65,15 +65,20 @@ final class ShardLeader {
   private boolean batchesDue;
   private boolean patrolDue;
 
+  /** Whether its node has known no leader of the shard since it started. */
+  private final boolean followsARestart;
+
   ShardLeader(
       int shard,
       Optional<SlotRange> foundedWith,
       ShardMap map,
       Table.BecameLeader leadership,
+      boolean followsARestart,
       String fetcher,
       ListedIds listedIds,
       ParticipantSettings participantSettings) {
     this.shard = shard;
+    this.followsARestart = followsARestart;
     long reign = leadership.reign();
     long forcedAt = leadership.start().forcedAt();
     writePipeline =
@@ -629,7 +634,7 @@ final class ShardLeader {
       }
       case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
       case RowTask.Recovery attempt -> {
-        preparedTransactions.recover(attempt, context);
+        preparedTransactions.recover(attempt, followsARestart, context);
         recovery.onAttemptRecovered();
       }
     }

@@ -109,6 +109,13 @@ final class SimulatedStore implements Machine<Object> {
     repeatSplit();
   }
 
+  /** Each shard's first leader finds what was committed. */
+  void restartAll() {
+    List<SteadyTable> before = List.copyOf(tables);
+    tables.clear();
+    before.forEach(table -> add(tables.size(), table.rows));
+  }
+
   void repeatSplit() {
     context().send(splitter, order);
   }

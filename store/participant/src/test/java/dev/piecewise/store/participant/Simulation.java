@@ -81,6 +81,10 @@ final class Simulation {
   }
 
   void add(Machine<Object> machine, Ref<?> address, Iterable<Interface<?>> faces) {
+    Host replaced = hosts.get(address);
+    if (replaced != null) {
+      replaced.isDead = true;
+    }
     var host = new Host(machine, address);
     faces.forEach(face -> hosts.put(address.as(face), host));
     after(0, () -> machine.start(host));
@@ -165,6 +169,7 @@ final class Simulation {
     private final Ref<?> address;
     private final Map<Object, Long> timers = new HashMap<>();
     private final Map<String, Long> ownMarks = new HashMap<>();
+    private boolean isDead;
     private long ownBytes;
     private long ownExpansionBytes;
 
@@ -180,6 +185,9 @@ final class Simulation {
 
     @Override
     public <M> void send(Ref<M> to, M message) {
+      if (isDead) {
+        return;
+      }
       Host host = hosts.get(to);
       boolean local = to.node() == address.node();
       sent.merge(message.getClass(), 1L, Long::sum);

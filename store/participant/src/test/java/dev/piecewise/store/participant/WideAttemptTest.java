@@ -215,6 +215,20 @@ class WideAttemptTest {
     assertThat(simulation.marked("resolved to commit")).isEqualTo(5 * SHARDS);
   }
 
+  /** B412. */
+  @Test
+  void afterARestartOfAllNodesOnePartAsksAndTellsTheOthers() {
+    for (int number = 0; number < 5; number++) {
+      prepare(new AttemptId(0, 0, number));
+    }
+    simulation.runFor(Duration.ofMillis(500));
+
+    store.restartAll();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertResolvedOnce(5);
+  }
+
   private void leaveFiveToNewLeaders(boolean cutOff) {
     for (int number = 0; number < 5; number++) {
       prepare(new AttemptId(0, 0, number));
