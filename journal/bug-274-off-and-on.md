@@ -6,6 +6,6 @@
 
 **Fix.** A user gets a new epoch whenever `off` is among the rules. `reset` includes it.
 
-**Cost.** Setting a line of `acl list` again ends that user's logins, since it begins with `reset`.
+**Cost.** Setting a line of `acl list` again ended that user's logins, since it begins with `reset`. That became [B480](bug-480-reset-ends-logins.md).
 
-**Test.** `ClientAccessTest.offAndResetEndLoginsThoughTheSameCommandHasOn`.
+**Test.** `ClientAccessTest.offAndAResetThatDropsAPasswordEndLogins`.

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * One of Redis's users. In its texts, each character stands for one byte.
  *
- * @param since the epoch in which it was made or last turned on. No login from before counts
+ * @param since the epoch in which it was made or its logins were last ended. No login from before
+ *     counts
  * @param passwords the SHA-256 of each, in hexadecimal
  * @param keys rules such as {@code ~cards:*} and {@code %R~rates:*}
  * @param commands rules such as {@code +@read} and {@code -del}, which apply in this order
@@ -65,6 +66,10 @@ public record User(
     }
     return new User(
         name, since, on, open, List.copyOf(hashes), List.copyOf(patterns), List.copyOf(rights));
+  }
+
+  boolean acceptsPasswordsOf(User other) {
+    return anyPassword || (!other.anyPassword && passwords.containsAll(other.passwords));
   }
 
   User inEpoch(long epoch) {

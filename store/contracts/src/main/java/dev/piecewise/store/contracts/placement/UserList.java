@@ -2,6 +2,7 @@ package dev.piecewise.store.contracts.placement;
 
 import dev.piecewise.store.contracts.store.ShardMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,13 @@ public record UserList(long epoch, List<User> users) {
   /** No client can set or see the entry of this name, so nodes keep a key in it. */
   public static final String RESERVED = "operator";
 
+  /**
+   * What the rule {@code reset} stands for. The first word marks the {@code off} as a part of it,
+   * and a directory of 0.1.0 goes by the others.
+   */
+  public static final List<String> RESET =
+      List.of("reset", "off", "resetpass", "resetkeys", "-@all");
+
   public UserList {
     users = List.copyOf(users);
   }
@@ -39,10 +47,16 @@ public record UserList(long epoch, List<User> users) {
     var all = new ArrayList<>(without(List.of(name), nextEpoch).users);
     User before = find(name).orElse(User.named(name, nextEpoch));
     User after = before.with(rules);
-    boolean hasBeenOff = !before.enabled() || rules.contains("off");
-    all.add(after.enabled() && hasBeenOff ? after.inEpoch(nextEpoch) : after);
+    all.add(after.enabled() && endsLogins(before, rules, after) ? after.inEpoch(nextEpoch) : after);
     all.sort(Comparator.comparing(User::name));
     return new UserList(nextEpoch, all);
+  }
+
+  private static boolean endsLogins(User before, List<String> rules, User after) {
+    int resets = Collections.frequency(rules, "reset");
+    return !before.enabled()
+        || Collections.frequency(rules, "off") > resets
+        || (resets > 0 && !after.acceptsPasswordsOf(before));
   }
 
   public UserList without(List<String> names, long nextEpoch) {
@@ -50,14 +64,23 @@ public record UserList(long epoch, List<User> users) {
         nextEpoch, users.stream().filter(it -> !names.contains(it.name())).toList());
   }
 
-  /** Turning a user off takes no room, nor does setting the default user as it was listed. */
   public boolean isTooLarge() {
-    return users.stream()
-            .filter(user -> !user.name().equals(RESERVED))
-            .map(user -> user.with(List.of("on")).describe())
-            .filter(line -> !line.equals(User.DEFAULT.describe()))
-            .mapToLong(String::length)
-            .sum()
-        > MOST_BYTES;
+    return users.stream().mapToLong(UserList::bytesOf).sum() > MOST_BYTES;
+  }
+
+  /**
+   * No revocation takes room, and the default user counts only for what it has grown by. A user can
+   * have few rules that take commands away, since each names another command or category.
+   */
+  private static long bytesOf(User user) {
+    if (user.name().equals(RESERVED)) {
+      return 0;
+    }
+    long bytes = user.with(List.of("on")).describe().length();
+    for (String rule : user.commands()) {
+      bytes -= rule.startsWith("-") && !rule.equals("-@all") ? rule.length() + 1 : 0;
+    }
+    boolean isDefault = user.name().equals(User.DEFAULT.name());
+    return isDefault ? Math.max(0, bytes - User.DEFAULT.describe().length()) : bytes;
   }
 }

@@ -109,7 +109,7 @@ public final class AclCommands {
       case "allkeys" -> List.of("resetkeys", "~*");
       case "allcommands" -> List.of("+@all");
       case "nocommands" -> List.of("-@all");
-      case "reset" -> List.of("off", "resetpass", "resetkeys", "-@all");
+      case "reset" -> UserList.RESET;
       case String it
           when it.matches(
               "on|off|nopass|resetpass|resetkeys|[#!][0-9a-f]{64}|[+-][@a-z][a-z.|-]*") ->

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.ClusterSecret;
 import dev.piecewise.store.contracts.placement.TopologyChange;
+import dev.piecewise.store.contracts.placement.User;
 import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.server.command.AclRequest;
 import dev.piecewise.store.server.command.Call;
@@ -18,6 +19,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientAccessTest {
   /**
@@ -266,14 +270,61 @@ class ClientAccessTest {
     }
   }
 
-  @Test
-  void offAndResetEndLoginsThoughTheSameCommandHasOn() {
-    setUser("team on >pw ~* +@all");
-    for (String rules : List.of("off resetpass >pw on", "reset on >pw ~* +@all")) {
-      ClientAccess before = as("team");
-      setUser("team " + rules);
-      assertThat(errorOf(send(before, "get a"))).as(rules).startsWith("NOAUTH");
-      assertAllowed("team", "get a");
+  /** B274. */
+  @ParameterizedTest
+  @CsvSource({
+    ">pw, off resetpass >pw on",
+    ">pw, off reset on >pw ~* +@all",
+    ">pw, reset off >pw ~* +@all on",
+    ">pw, reset >pw ~* +@all",
+    ">pw, reset on ~* +@all",
+    ">pw, reset on >new ~* +@all",
+    ">pw >second, reset on >second ~* +@all",
+    "nopass, reset on >pw ~* +@all"
+  })
+  void offAndAResetThatDropsAPasswordEndLogins(String passwords, String rules) {
+    setUser("team on ~* +@all " + passwords);
+    ClientAccess before = as("team");
+    setUser("team " + rules);
+    assertThat(errorOf(send(before, "get a"))).startsWith("NOAUTH");
+    setUser("team on >pw");
+    assertThat(errorOf(send(before, "get a"))).startsWith("NOAUTH");
+    assertAllowed("team", "get a");
+  }
+
+  /** B480. */
+  @ParameterizedTest
+  @CsvSource({">pw, >pw", ">pw, >next >pw", ">pw, nopass", "nopass, nopass"})
+  void aResetThatKeepsThePasswordsKeepsLogins(String passwords, String newPasswords) {
+    setUser("team on ~ours:* +@all " + passwords);
+    ClientAccess before = as("team");
+    send(before, "get ours:a");
+    setUser("team reset on ~ours:* +@all " + newPasswords);
+    assertThat(before.revocations()).isZero();
+    assertThat(errorOf(send(before, "get ours:a"))).isEmpty();
+
+    setUser("team reset on ~less:* +@all " + newPasswords);
+    assertThat(before.revocations()).isOne();
+    assertThat(errorOf(send(before, "get ours:a"))).startsWith("NOPERM");
+  }
+
+  /** B481. */
+  @ParameterizedTest
+  @ValueSource(strings = {"team", "default"})
+  void atTheLimitOfRulesAnyRightCanBeTakenAway(String user) {
+    setUser("team on >pw ~ours:* +@all");
+    setUser("filler ~");
+    int room = UserList.MOST_BYTES;
+    for (User it : users.users()) {
+      room -= it.with(List.of("on")).describe().length();
+    }
+    users = users.with("filler", List.of("resetkeys", "~" + "x".repeat(room)), 9);
+    assertThat(users.with(user, List.of("+get"), 9).isTooLarge()).isTrue();
+    assertThat(users.with("newcomer", List.of("-get"), 9).isTooLarge()).isTrue();
+
+    for (String rule : "-del -@write resetkeys resetpass off nocommands reset".split(" ", -1)) {
+      setUser(user + " " + rule);
+      assertThat(users.isTooLarge()).as(rule).isFalse();
     }
   }
 
