@@ -45,7 +45,9 @@ final class ForcedRecovery {
     /** A majority of its logs survived, so nothing is lost unless one of them is an old copy. */
     NONE_EXPECTED,
     LATEST_WRITES,
-    /** Its only survivor was part of the way through a copy. */
+    /** Its only survivor was part of the way through a copy, and goes back to before that. */
+    WRITES_SINCE_COPY,
+    /** The same, but release 0.1.0 began the copy, so it cannot be undone. */
     PARTS_OF_WRITES,
     EVERYTHING
   }

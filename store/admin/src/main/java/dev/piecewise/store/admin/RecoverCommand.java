@@ -277,10 +277,13 @@ public final class RecoverCommand implements Callable<Integer> {
             switch (forced.loss()) {
               case NONE_EXPECTED -> "nothing is lost, unless a surviving folder is an old copy";
               case LATEST_WRITES -> "its latest writes may be lost";
+              case WRITES_SINCE_COPY ->
+                  "its unfinished copy is undone, so all writes since it fell behind are lost,"
+                      + " and those across shards IN PART";
               case PARTS_OF_WRITES ->
                   "it was being copied, so some of its keys are newer than others, and its latest"
                       + " writes may be lost IN PART";
-              case EVERYTHING -> "no replica survived, so it is EMPTY";
+              case EVERYTHING -> "no replica survived, or only an unfinished copy, so it is EMPTY";
             });
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -21,6 +22,11 @@ import java.util.stream.LongStream;
 record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed) {
   private static final Comparator<ReplicaLog> BY_LOG =
       Comparator.comparing(ReplicaLog::lastTerm).thenComparing(ReplicaLog::lastIndex);
+
+  private static final Comparator<ReplicaLog> BY_WHAT_IS_KEPT =
+      Comparator.comparing(
+              (ReplicaLog log) -> Objects.requireNonNullElse(log.beforeCopy(), reach(log)))
+          .thenComparing(SurvivingReplicas::isTorn);
 
   SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
     this(group, logs, false);
@@ -163,7 +169,7 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
         : new SurvivingReplicas(group, exact)
             .furthest()
             .filter(log -> reach(log) > 0)
-            .or(() -> furthest);
+            .or(() -> logs.stream().max(BY_WHAT_IS_KEPT));
   }
 
   /** Whether it has copied rows that its log does not reach. Only the last resort may be such. */
@@ -204,7 +210,13 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
 
   ForcedRecovery.Loss loss() {
     if (best().filter(SurvivingReplicas::isTorn).isPresent()) {
-      return ForcedRecovery.Loss.PARTS_OF_WRITES;
+      Long beforeCopy = best().orElseThrow().beforeCopy();
+      if (beforeCopy == null) {
+        return ForcedRecovery.Loss.PARTS_OF_WRITES;
+      }
+      return beforeCopy > 0
+          ? ForcedRecovery.Loss.WRITES_SINCE_COPY
+          : ForcedRecovery.Loss.EVERYTHING;
     } else if (!missed
         && !hasLostItsTables()
         && isMajority(

@@ -14,7 +14,7 @@ final class SnapshotReceiver {
   record BurstDue() {}
 
   /** How far a copy had come when it was given up. It holds until the table next changes. */
-  record Progress(Bytes next, long position, long stamp) {}
+  record Progress(Bytes next, long position, long stamp, long exactFrom) {}
 
   private final TableSettings settings;
   private final int source;
@@ -30,6 +30,9 @@ final class SnapshotReceiver {
 
   /** The stamp of the command at that position. */
   private long stamp;
+
+  /** The latest position of any row so far. */
+  private long exactFrom;
 
   private int attempts;
 
@@ -63,11 +66,15 @@ final class SnapshotReceiver {
     if (!chunk.from().equals(next) || chunk.position() < atLeast) {
       return false;
     }
+    if (!keepReplacedRows(chunk, table, context)) {
+      return false;
+    }
     next = chunk.to();
     position = Math.min(position, chunk.position());
     attempts = 0;
     table.replaceRange(chunk, context.disk());
     stamp = chunk.position() == position ? chunk.stamp() : stamp;
+    exactFrom = Math.max(exactFrom, chunk.exactFrom());
     if (!next.equals(Table.END)) {
       burstBytes += chunk.sizeBytes();
       askOrWait(context);
@@ -75,13 +82,27 @@ final class SnapshotReceiver {
     }
     Require.that(position >= atLeast, "a finished copy is as recent as the log asked");
     context.cancel(new Overdue());
-    table.skipTo(position, stamp, context.disk());
+    table.skipTo(position, stamp, exactFrom, context.disk());
+    return true;
+  }
+
+  /** Returns whether all are kept. If not, the chunk is asked for again, which paces the work. */
+  private boolean keepReplacedRows(
+      SnapshotTransfer.Chunk chunk, StoredTable table, Context context) {
+    if (table.hasRowsToKeepUnder(chunk)) {
+      burstBytes += table.keepRowsUnder(chunk, context.disk());
+    }
+    if (table.hasRowsToKeepUnder(chunk)) {
+      attempts = 0;
+      askOrWait(context);
+      return false;
+    }
     return true;
   }
 
   /** Null if no chunk has come. */
   Progress progress() {
-    return next.equals(Bytes.EMPTY) ? null : new Progress(next, position, stamp);
+    return next.equals(Bytes.EMPTY) ? null : new Progress(next, position, stamp, exactFrom);
   }
 
   /** Keeps the chunks of an earlier copy, if this one would take every one of them. */
@@ -91,6 +112,7 @@ final class SnapshotReceiver {
       next = earlier.next();
       position = earlier.position();
       stamp = earlier.stamp();
+      exactFrom = earlier.exactFrom();
     }
   }
 

@@ -18,12 +18,20 @@ public sealed interface SnapshotTransfer {
 
   /**
    * All the rows from {@code from} up to but not including {@code to}, of a table at a position,
-   * where the command has that stamp.
+   * where the command has that stamp. If that table is not exact, its {@link
+   * StoredTable#COPIED_KEY} follows as one more row, which every release can take.
    */
   record Chunk(Bytes from, Bytes to, List<Disk.Row> rows, long position, long stamp)
       implements SnapshotTransfer {
     public Chunk {
       rows = List.copyOf(rows);
+    }
+
+    /** No row is of a later position. */
+    long exactFrom() {
+      return !rows.isEmpty() && rows.getLast().key().equals(StoredTable.COPIED_KEY)
+          ? (Long) rows.getLast().value()
+          : position;
     }
 
     long sizeBytes() {

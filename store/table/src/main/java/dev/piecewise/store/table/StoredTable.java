@@ -4,7 +4,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Disk;
 import dev.piecewise.machine.Require;
 import dev.piecewise.store.contracts.log.Log;
-import dev.piecewise.store.contracts.table.SizeEstimates;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,8 @@ import java.util.Optional;
  * position, unless a later committed command writes that key</b>. Applying the next command keeps
  * this true, and so does replacing any range with that of a replica which is further on. At the end
  * of the log the table is therefore exact, and a copy needs no staging area, no frozen source, and
- * no clearing up after a crash.
+ * no clearing up after a crash. Only a forced restart, which ends the log early, needs the {@link
+ * BeforeImage}.
  */
 public final class StoredTable {
   /** Holds the position, as a {@code Long}, beyond the reach of the client's keys. */
@@ -27,10 +27,9 @@ public final class StoredTable {
   private static final Bytes STAMP_KEY = Table.END.concat(Bytes.of("stamp"));
 
   /** Holds the latest position of any copied rows. Before that, the table is not exact. */
-  private static final Bytes COPIED_KEY = Table.END.concat(Bytes.of("copied"));
+  public static final Bytes COPIED_KEY = Table.END.concat(Bytes.of("copied"));
 
-  private static final Bytes LEAST_SUFFIX = Bytes.wrap(new byte[1]);
-
+  private final BeforeImage beforeImage = new BeforeImage();
   private long position;
   private long stamp;
   private long exactFrom;
@@ -47,16 +46,31 @@ public final class StoredTable {
     return exactFrom;
   }
 
+  /** Null unless a forced restart would take the table back, to this position. */
+  Long positionBeforeCopy() {
+    return position < exactFrom && beforeImage.exists() ? beforeImage.position() : null;
+  }
+
   void recover(Disk disk) {
     exactFrom = disk.get(COPIED_KEY) instanceof Long stored ? stored : 0;
     stamp = disk.get(STAMP_KEY) instanceof Long stored ? stored : Log.NO_STAMP;
     position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
+    beforeImage.recover(disk);
+    // A release that knows no image may have moved the table on without it.
+    boolean fits = beforeImage.position() == position || beforeImage.covers(Table.END);
+    if (beforeImage.exists() && (position >= exactFrom || !fits)) {
+      disk.write(beforeImage.discardedAfter(List.of()));
+    }
   }
 
   /** The position goes into the same write as the rows, so no crash can part them. */
   void apply(long next, TableBatch tableBatch, Disk disk) {
     Require.ofSender(next == position + 1, "commands are applied in order, without gaps");
-    disk.write(stamped(tableBatch.changes(), tableBatch.stamp()), new Disk.Put(POSITION_KEY, next));
+    List<Disk.Change> changes =
+        next < exactFrom
+            ? beforeImage.updatedAfter(tableBatch.changes(), next)
+            : beforeImage.discardedAfter(tableBatch.changes());
+    disk.write(stamped(changes, tableBatch.stamp()), new Disk.Put(POSITION_KEY, next));
     position = next;
   }
 
@@ -73,7 +87,8 @@ public final class StoredTable {
 
   List<Disk.Row> answer(Table.Query query, Disk disk) {
     return switch (query) {
-      case Table.Scan scan -> page(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk);
+      case Table.Scan scan ->
+          Page.read(scan.from(), scan.to(), scan.limit(), scan.bytes(), disk).rows;
       case Table.Read read -> {
         var rows = new ArrayList<Disk.Row>(read.keys().size());
         for (Bytes key : read.keys()) {
@@ -95,59 +110,40 @@ public final class StoredTable {
         : Optional.empty();
   }
 
-  private static List<Disk.Row> page(Bytes from, Bytes to, int limit, long mostBytes, Disk disk) {
-    var page = new Page(limit, mostBytes);
-    if (!page.isFull()) {
-      disk.scanWhile(from, to, page::take);
-    }
-    return page.rows;
-  }
-
-  /** Ends with the row that fills it. A row may have many megabytes, so none is read on a guess. */
-  private static final class Page {
-    final List<Disk.Row> rows = new ArrayList<>();
-    private final int limit;
-    private long bytesLeft;
-
-    Page(int limit, long mostBytes) {
-      this.limit = limit;
-      bytesLeft = mostBytes;
-    }
-
-    boolean isFull() {
-      return rows.size() >= limit || (bytesLeft <= 0 && !rows.isEmpty());
-    }
-
-    /** Returns whether there is room for more. */
-    boolean take(Disk.Row row) {
-      rows.add(row);
-      bytesLeft -= SizeEstimates.of(row.key(), row.value());
-      return !isFull();
-    }
-  }
-
   /** Cuts a chunk that ends with the table, or with the row that takes it to {@code bytes}. */
   SnapshotTransfer.Chunk chunk(Bytes from, int bytes, Disk disk) {
-    List<Disk.Row> rows = page(from, Table.END, Integer.MAX_VALUE, bytes, disk);
-    List<Disk.Row> next = disk.scan(after(rows, from), Table.END, 1);
+    Page page = Page.read(from, Table.END, Integer.MAX_VALUE, bytes, disk);
+    Bytes after = page.rows.isEmpty() ? from : page.afterLastRow();
+    List<Disk.Row> next = disk.scan(after, Table.END, 1);
+    if (position < exactFrom) {
+      page.rows.add(new Disk.Row(COPIED_KEY, exactFrom));
+    }
     return new SnapshotTransfer.Chunk(
-        from, next.isEmpty() ? Table.END : next.getFirst().key(), rows, position, stamp);
+        from, next.isEmpty() ? Table.END : next.getFirst().key(), page.rows, position, stamp);
   }
 
-  private static Bytes after(List<Disk.Row> rows, Bytes from) {
-    return rows.isEmpty() ? from : rows.getLast().key().concat(LEAST_SUFFIX);
+  /**
+   * Whether a chunk must wait for {@link #keepRowsUnder}. A table that an earlier release has left
+   * inexact has no state to go back to.
+   */
+  boolean hasRowsToKeepUnder(SnapshotTransfer.Chunk chunk) {
+    return beforeImage.exists()
+        ? !beforeImage.covers(chunk.to())
+        : position >= exactFrom && chunk.exactFrom() > position;
+  }
+
+  /** Keeps one page, and returns its size. A blank table is done with at once. */
+  long keepRowsUnder(SnapshotTransfer.Chunk chunk, Disk disk) {
+    return beforeImage.extend(position == 0 ? Table.END : chunk.to(), position, disk);
   }
 
   void replaceRange(SnapshotTransfer.Chunk chunk, Disk disk) {
     Require.that(chunk.position() >= position, "rows never fall behind the position");
-    var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 1);
-    if (chunk.position() > exactFrom) {
-      exactFrom = chunk.position();
-      changes.add(new Disk.Put(COPIED_KEY, exactFrom));
-    }
+    var changes = new ArrayList<Disk.Change>(chunk.rows().size() + 2);
     changes.add(new Disk.DeleteRange(chunk.from(), chunk.to()));
     chunk.rows().forEach(row -> changes.add(new Disk.Put(row.key(), row.value())));
-    disk.write(changes);
+    exactFrom = Math.max(exactFrom, chunk.exactFrom());
+    disk.write(changes, new Disk.Put(COPIED_KEY, exactFrom));
   }
 
   void erase(Disk disk) {
@@ -157,20 +153,39 @@ public final class StoredTable {
     exactFrom = 0;
   }
 
-  /** The log starts anew, so the commands that rows may be waiting for will never come. */
-  void restartAt(long next, Disk disk) {
-    if (position < exactFrom) {
+  /**
+   * The log starts anew, so the commands that rows may be waiting for will never come, and their
+   * copy is undone a page at a time. Returns where the next page begins, unless it has restarted.
+   */
+  Optional<Bytes> restartAt(long next, Bytes undoneTo, Disk disk) {
+    if (positionBeforeCopy() != null) {
+      if (position > beforeImage.position()) {
+        // This goes first, or a crash would leave rows that are behind the position.
+        position = beforeImage.position();
+        disk.write(stamped(List.of(), Log.NO_STAMP), new Disk.Put(POSITION_KEY, position));
+      }
+      Optional<Bytes> rest = beforeImage.putBack(undoneTo, disk);
+      if (rest.isPresent()) {
+        return rest;
+      }
+    } else if (position < exactFrom) {
       disk.put(Table.TORN, true);
     }
-    skipTo(next, Log.NO_STAMP, disk);
+    skipTo(next, Log.NO_STAMP, 0, disk);
+    return Optional.empty();
   }
 
   /**
-   * Every range has been replaced with one from {@code copied} or later, or the log has skipped.
+   * Every range has been replaced with one from {@code copied} to {@code latest}, or the log has
+   * skipped.
    */
-  void skipTo(long copied, long itsStamp, Disk disk) {
+  void skipTo(long copied, long itsStamp, long latest, Disk disk) {
     Require.that(copied >= position, "the position never goes back");
-    disk.write(stamped(List.of(), itsStamp), new Disk.Put(POSITION_KEY, copied));
+    List<Disk.Change> changes = List.of(new Disk.Put(COPIED_KEY, latest));
+    disk.write(
+        stamped(copied < latest ? changes : beforeImage.discardedAfter(changes), itsStamp),
+        new Disk.Put(POSITION_KEY, copied));
     position = copied;
+    exactFrom = latest;
   }
 }

@@ -2,6 +2,7 @@ package dev.piecewise.store.table;
 
 import dev.piecewise.machine.Blueprint;
 import dev.piecewise.machine.BrokenPromise;
+import dev.piecewise.machine.Bytes;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Interface;
 import dev.piecewise.machine.Machine;
@@ -10,6 +11,7 @@ import dev.piecewise.machine.UnexpectedInput;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One replica of a table. It applies the log's commands to its disk, serves its client while the
@@ -33,14 +35,23 @@ public final class TableReplica implements Machine<Object> {
    * What an operator may want to know.
    *
    * @param exactFrom until it has applied this position, some copied rows are ahead of the rest
+   * @param beforeCopy null, unless a forced restart would undo that copy and go back to here
    */
   public record Status(
-      long applied, long saved, boolean leading, boolean copying, long exactFrom) {}
+      long applied,
+      long saved,
+      boolean leading,
+      boolean copying,
+      long exactFrom,
+      Long beforeCopy) {}
 
   /**
    * Reminds that the table is durable after a copy or a skip, so the log may rely on its position.
    */
   record ReadyToOpen() {}
+
+  /** Reminds to go on undoing a copy, before a skip to a position. The log is silent meanwhile. */
+  record PageUndone(long position, Bytes next) {}
 
   /** Reminds that a retired replica's rows are durably gone. */
   record Erased() {}
@@ -79,7 +90,8 @@ public final class TableReplica implements Machine<Object> {
         checkpointer.saved(),
         tableLeader != null,
         snapshotReceiver != null,
-        table.exactFrom());
+        table.exactFrom(),
+        table.positionBeforeCopy());
   }
 
   @Override
@@ -128,6 +140,7 @@ public final class TableReplica implements Machine<Object> {
       case SnapshotReceiver.Overdue() -> snapshotReceiver.ask(context);
       case SnapshotReceiver.BurstDue() -> snapshotReceiver.onBurstDue(context);
       case ReadyToOpen() -> open(context);
+      case PageUndone(long position, Bytes next) -> restartAt(position, next, context);
       case TableLeader.Prefetched(var read) -> {
         if (tableLeader != null) {
           tableLeader.prefetched(read, table, context);
@@ -156,8 +169,7 @@ public final class TableReplica implements Machine<Object> {
       case Log.Closing _ -> throw new BrokenPromise("a table that is closing heeds nothing");
       case Log.SkipTo(long position) -> {
         abandoned = null;
-        table.restartAt(position, context.disk());
-        context.disk().sync(new ReadyToOpen());
+        restartAt(position, Bytes.EMPTY, context);
       }
       case Log.FetchSnapshot(int source, long atLeast) -> {
         Require.ofSender(tableLeader == null, "a leader has nothing to fetch");
@@ -167,6 +179,15 @@ public final class TableReplica implements Machine<Object> {
         abandoned = null;
         snapshotReceiver.ask(context);
       }
+    }
+  }
+
+  private void restartAt(long position, Bytes undoneTo, Context context) {
+    Optional<Bytes> next = table.restartAt(position, undoneTo, context.disk());
+    if (next.isPresent()) {
+      context.setTimer(new PageUndone(position, next.get()), BeforeImage.PAGE_INTERVAL);
+    } else {
+      context.disk().sync(new ReadyToOpen());
     }
   }
 

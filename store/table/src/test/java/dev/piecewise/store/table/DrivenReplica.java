@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  */
 final class DrivenReplica implements Context, Disk {
   private final int node;
-  private final TableReplica replica;
+  private final TableSettings settings;
+  private TableReplica replica;
   private final NavigableMap<Bytes, Object> rows = new TreeMap<>();
   private final List<Object> sent = new ArrayList<>();
   private final Queue<Object> synced = new ArrayDeque<>();
@@ -34,6 +35,11 @@ final class DrivenReplica implements Context, Disk {
 
   DrivenReplica(int node, TableSettings settings) {
     this.node = node;
+    this.settings = settings;
+    restart();
+  }
+
+  void restart() {
     replica = new TableReplica(settings);
     replica.start(this);
     sent.clear();
@@ -52,6 +58,10 @@ final class DrivenReplica implements Context, Disk {
 
   List<Object> apply(Disk.Change... changes) {
     return receive(new Log.Apply(replica.status().applied() + 1, new TableBatch(List.of(changes))));
+  }
+
+  TableReplica.Status status() {
+    return replica.status();
   }
 
   NavigableMap<Bytes, Object> rows() {

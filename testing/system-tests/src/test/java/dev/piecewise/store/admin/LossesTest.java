@@ -207,6 +207,7 @@ class LossesTest {
                 9,
                 0,
                 0,
+                null,
                 RecoveryHistory.NONE,
                 null,
                 List.of())));

@@ -38,28 +38,7 @@ class SurvivingReplicasTest {
 
   @Test
   void aReplicaInTheMiddleOfACopyIsOnlyTheLastResort() {
-    var torn =
-        new ReplicaLog(
-            0,
-            0,
-            1,
-            false,
-            false,
-            false,
-            false,
-            false,
-            false,
-            OLD,
-            List.of(),
-            1,
-            9,
-            0,
-            7,
-            7,
-            20,
-            RecoveryHistory.NONE,
-            null,
-            List.of());
+    var torn = inMidCopy(0, 7, null);
     var hosts = new GroupHosts(0, OLD, null);
 
     var alone = new SurvivingReplicas(hosts, List.of(torn));
@@ -69,6 +48,43 @@ class SurvivingReplicasTest {
     var beside = new SurvivingReplicas(hosts, List.of(torn, log(1, 8, OLD, List.of())));
     assertThat(beside.best().orElseThrow().node()).isOne();
     assertThat(beside.loss()).isEqualTo(Loss.LATEST_WRITES);
+  }
+
+  @Test
+  void ofUnfinishedCopiesTheOneThatGoesBackLeastIsTaken() {
+    var hosts = new GroupHosts(0, OLD, null);
+    var newcomer = inMidCopy(0, 15, 0L);
+    var returned = inMidCopy(1, 7, 7L);
+
+    assertThat(new SurvivingReplicas(hosts, List.of(newcomer)).loss()).isEqualTo(Loss.EVERYTHING);
+    var both = new SurvivingReplicas(hosts, List.of(newcomer, returned));
+    assertThat(both.best()).contains(returned);
+    assertThat(both.loss()).isEqualTo(Loss.WRITES_SINCE_COPY);
+  }
+
+  private static ReplicaLog inMidCopy(int node, long applied, Long beforeCopy) {
+    return new ReplicaLog(
+        0,
+        node,
+        1,
+        false,
+        false,
+        false,
+        false,
+        false,
+        false,
+        OLD,
+        List.of(),
+        1,
+        9,
+        0,
+        applied,
+        applied,
+        20,
+        beforeCopy,
+        RecoveryHistory.NONE,
+        null,
+        List.of());
   }
 
   @Test
@@ -92,6 +108,7 @@ class SurvivingReplicasTest {
             23,
             3,
             0,
+            null,
             RecoveryHistory.NONE,
             null,
             List.of());
@@ -114,6 +131,7 @@ class SurvivingReplicasTest {
             0,
             5,
             0,
+            null,
             RecoveryHistory.NONE,
             null,
             List.of());
@@ -143,6 +161,7 @@ class SurvivingReplicasTest {
             5,
             5,
             0,
+            null,
             RecoveryHistory.NONE,
             null,
             List.of());
@@ -234,6 +253,7 @@ class SurvivingReplicasTest {
         9,
         9,
         0,
+        null,
         RecoveryHistory.NONE,
         null,
         List.of(shard));
@@ -262,6 +282,7 @@ class SurvivingReplicasTest {
         last,
         last,
         0,
+        null,
         new RecoveryHistory(List.of(recoveryPoint)),
         recoveryPoint,
         List.of());
@@ -294,6 +315,7 @@ class SurvivingReplicasTest {
         5,
         5,
         0,
+        null,
         RecoveryHistory.NONE,
         null,
         List.of());

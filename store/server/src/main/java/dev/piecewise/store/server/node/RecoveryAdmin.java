@@ -331,6 +331,7 @@ record RecoveryAdmin(Node node, Topology founding) {
         log.stored(),
         log.applied(),
         table.exactFrom(),
+        table.beforeCopy(),
         log.history(),
         log.origin().orElse(null),
         log.uncorroborated());

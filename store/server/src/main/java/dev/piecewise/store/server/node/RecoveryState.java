@@ -63,6 +63,7 @@ public record RecoveryState(
    * @param stored the position at the end of its log
    * @param applied the position of its table
    * @param exactFrom until its table reaches this position, some rows are ahead of the rest
+   * @param beforeCopy the position that its table can go back to until then, or null
    * @param origin the last of its history that has committed, or null
    * @param uncorroborated the shards that may have lost what its log depends on, or its own if that
    *     may have lost what others depend on
@@ -85,6 +86,7 @@ public record RecoveryState(
       long stored,
       long applied,
       long exactFrom,
+      Long beforeCopy,
       RecoveryHistory history,
       RecoveryPoint origin,
       List<Integer> uncorroborated) {

@@ -125,7 +125,8 @@ public final class TableChecks implements Suite {
     Piece tables = RealTablePieces.stacked(watched, LogPieces.model(NAME, nodes));
     return asked(name, TablePieces.promising(tables, TableContents.EMPTY), nodes, demand)
         .invariant("the log hears only of durable positions", CheckpointMonitor::areTrue)
-        .invariant("no row is behind its table's position", TableStates::noRowIsBehind);
+        .invariant("no row is behind its table's position", TableStates::noRowIsBehind)
+        .invariant("a table is exact, or can undo its copy", TableStates::noneIsTorn);
   }
 
   private static Check progress(

@@ -7,8 +7,10 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.table.SnapshotTransfer;
+import dev.piecewise.store.table.StoredTable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -78,12 +80,19 @@ final class TableRules implements StepRules {
         copiedTo = Bytes.EMPTY;
         return skip.position();
       }
-      case SnapshotTransfer.Chunk chunk when !step.writes().isEmpty() -> {
+      case SnapshotTransfer.Chunk chunk when replacesRows(step) -> {
         return store(step, chunk);
       }
       case null, default -> {}
     }
     return position;
+  }
+
+  /** A step may also only add to the before-image, and ask for its chunk again. */
+  private static boolean replacesRows(Transition step) {
+    return step.writes().stream()
+        .flatMap(List::stream)
+        .anyMatch(Disk.DeleteRange.class::isInstance);
   }
 
   private void checkProposal(Transition step, Table.Write write) {
@@ -147,6 +156,10 @@ final class TableRules implements StepRules {
     new TreeMap<>(step.disk())
         .subMap(chunk.from(), chunk.to())
         .forEach((key, value) -> rows.add(new Disk.Row(key, value)));
+    long exactFrom = TableStates.exactFrom(step.disk());
+    if (position < exactFrom) {
+      rows.add(new Disk.Row(StoredTable.COPIED_KEY, exactFrom));
+    }
     step.require(
         chunk.position() == position && chunk.rows().equals(rows),
         "a chunk has every row of its range, and the table's position",

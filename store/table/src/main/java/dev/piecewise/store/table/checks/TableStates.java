@@ -6,6 +6,7 @@ import dev.piecewise.machine.Disk;
 import dev.piecewise.store.contracts.log.model.LogModel;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.contracts.table.model.TableContents;
+import dev.piecewise.store.table.BeforeImage;
 import dev.piecewise.store.table.StoredTable;
 import dev.piecewise.store.table.TableBatch;
 import dev.piecewise.store.table.TableReplica;
@@ -23,9 +24,29 @@ public final class TableStates {
 
   /** One replica, beside the commands that it has and has not applied. */
   private record Replica(
-      Map<Bytes, Object> rows, List<TableBatch> applied, List<TableBatch> later) {
+      Map<Bytes, Object> disk, List<TableBatch> applied, List<TableBatch> later) {
     /** The keys whose rows are not what the applied commands would have left. */
     List<Bytes> oddKeys() {
+      return oddKeysOf(new TreeMap<>(disk).headMap(Table.END), applied);
+    }
+
+    /** Whether a forced restart would go on from a state that the log has never had. */
+    boolean isTorn() {
+      if (applied.size() >= exactFrom(disk)) {
+        return !oddKeys().isEmpty();
+      }
+      if (!(disk.get(BeforeImage.END_KEY) instanceof Bytes end)) {
+        return true;
+      }
+      var all = new TreeMap<>(disk);
+      var undone = new TreeMap<>(all.subMap(end, Table.END));
+      all.subMap(BeforeImage.ROWS, BeforeImage.END_KEY)
+          .forEach((row, value) -> undone.put(BeforeImage.keyIn(row), value));
+      int position = Math.toIntExact((Long) disk.get(BeforeImage.POSITION_KEY));
+      return !oddKeysOf(undone, applied.subList(0, position)).isEmpty();
+    }
+
+    private static List<Bytes> oddKeysOf(Map<Bytes, Object> rows, List<TableBatch> applied) {
       TableContents tableContents = TableContents.EMPTY;
       for (TableBatch tableBatch : applied) {
         tableContents = tableContents.after(tableBatch.changes());
@@ -56,6 +77,10 @@ public final class TableStates {
     return replicas(view, log, nodes, committed).noneMatch(Replica::isBehind);
   }
 
+  static boolean noneIsTorn(View view) {
+    return !any(view, Replica::isTorn);
+  }
+
   static boolean aRowIsAhead(View view) {
     return any(view, replica -> !replica.oddKeys().isEmpty());
   }
@@ -72,6 +97,10 @@ public final class TableStates {
     return Math.toIntExact((Long) disk.getOrDefault(StoredTable.POSITION_KEY, 0L));
   }
 
+  static long exactFrom(Map<Bytes, Object> disk) {
+    return (Long) disk.getOrDefault(StoredTable.COPIED_KEY, 0L);
+  }
+
   private static boolean any(View view, Predicate<Replica> condition) {
     return view.all(LogModel.class).stream()
         .anyMatch(
@@ -86,7 +115,7 @@ public final class TableStates {
         .map(
             disk ->
                 new Replica(
-                    new TreeMap<>(disk).headMap(Table.END),
+                    disk,
                     batches.subList(0, position(disk)),
                     batches.subList(position(disk), batches.size())));
   }
