@@ -13,4 +13,4 @@ not fit their outlines, and counts its keys again. It keeps the votes, so that n
 
 **Cost.** Such a shard reads all its keys before it serves.
 
-**What remains.** Its keys are from two different times, and a large value that was overwritten in between is gone. Only a second copy of the table could keep the earlier state whole: see [B388](bug-388-half-a-copy-has-half-a-transfer.md).
+**What remained.** Its keys were from two different times, and a large value that was overwritten in between was gone. The earlier state is now kept whole: see [B388](bug-388-half-a-copy-has-half-a-transfer.md).

@@ -1,0 +1,128 @@
+package dev.piecewise.store.admin;
+
+import static dev.piecewise.store.admin.PlacementTest.insist;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piecewise.audit.faults.Snapshot;
+import dev.piecewise.cli.TestCluster;
+import dev.piecewise.store.client.Client;
+import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.server.node.Json;
+import dev.piecewise.store.server.node.RecoveryState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** B388. By its slot, the filler is copied after the payer {@code b} and before the payee. */
+class SurvivorInMidCopyTest {
+  private static final Reply OK = new Reply.Status("OK");
+  private static final int PAGE_KEYS = 500;
+  private static final int OLD_PAGES = 10;
+  private static final int FILLER_PAGES = 200;
+
+  @TempDir Path dir;
+  @TempDir Path copies;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTransferIsWholeOrAbsent(boolean beganBlank) throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1, "--repair-after=3600", "--save-every=1");
+        Client client = cluster.connect(0)) {
+      assertThat(insist(client, "MSET", "b", "100", "a", "0")).isEqualTo(OK);
+      fill(client, OLD_PAGES);
+      long opened = logOf(cluster, 0).stored();
+      until(() -> logOf(cluster, 2).applied() >= opened);
+      cluster.terminate(2);
+      cluster.await("it has stopped", _ -> !cluster.runs(2));
+      if (beganBlank) {
+        Files.createDirectory(copies.resolve("old"));
+      } else {
+        DurabilityTest.copy(cluster.data(2), copies.resolve("old"));
+      }
+      cluster.start(2);
+      assertThat(insist(client, "TXN", "{a}payment", "ADD", "b", "-30", "ADD", "a", "30"))
+          .isEqualTo(new Reply.Status("COMMITTED"));
+      long paid = Math.max(logOf(cluster, 0).stored(), logOf(cluster, 1).stored());
+      fill(client, FILLER_PAGES);
+      until(
+          () -> {
+            fill(client, 1);
+            return logOf(cluster, 0).forgotten() > paid && logOf(cluster, 1).forgotten() > paid;
+          });
+      cluster.kill(2);
+      Snapshot.putBack(copies.resolve("old"), cluster.data(2));
+      cluster.start(2);
+      until(() -> logOf(cluster, 2).exactFrom() > 0);
+      List.of(0, 1).forEach(cluster::kill);
+
+      String said = cluster.run("recover", "--lost", "0,1", "--accept-data-loss").succeeds().out();
+
+      try (Client later = cluster.connect(2)) {
+        Reply balances = insist(later, "MGET", "a", "b");
+        if (said.contains("copy is undone")) {
+          assertThat(balances).isEqualTo(bulks("0", "100"));
+          assertThat(insist(later, "DBSIZE"))
+              .isEqualTo(new Reply.Numeral(2 + OLD_PAGES * PAGE_KEYS));
+        } else if (beganBlank
+            && said.contains("Shard 0 restarts from node 2, on nodes [2]: no replica")) {
+          assertThat(insist(later, "DBSIZE")).isEqualTo(new Reply.Numeral(0));
+        } else {
+          // Only if this process stood still for the seconds that the copy takes.
+          assertThat(balances).as(said).isEqualTo(bulks("30", "70"));
+        }
+        System.out.println(said);
+      }
+    }
+  }
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private static void until(Condition condition) throws InterruptedException {
+    var end = Instant.now().plus(TestCluster.PATIENCE);
+    while (true) {
+      try {
+        if (condition.holds()) {
+          return;
+        }
+      } catch (IOException _) {
+        // The node is starting.
+      }
+      assertThat(Instant.now()).isBefore(end);
+      Thread.sleep(20);
+    }
+  }
+
+  private static void fill(Client client, int pages) throws IOException {
+    for (int page = 0; page < pages; page++) {
+      var words = new ArrayList<>(List.of("MSET"));
+      for (int key = 0; key < PAGE_KEYS; key++) {
+        words.addAll(List.of("{c}" + page + "-" + key, "x".repeat(1000)));
+      }
+      assertThat(insist(client, words.toArray(String[]::new))).isEqualTo(OK);
+    }
+  }
+
+  private static Reply bulks(String first, String second) {
+    return new Reply.Sequence(List.of(new Reply.Bulk(first), new Reply.Bulk(second)));
+  }
+
+  private static RecoveryState.ReplicaLog logOf(TestCluster cluster, int node) throws IOException {
+    try (Client operator = cluster.connectAsOperator(node)) {
+      if (!(operator.call("PIECEWISE", "RECOVER", "WAITING") instanceof Reply.Bulk state)) {
+        throw new IOException("node " + node + " is not ready");
+      }
+      return Json.read(state.text(), RecoveryState.class).replicas().stream()
+          .filter(log -> log.group() == 0)
+          .findAny()
+          .orElseThrow(() -> new IOException("node " + node + " has no replica yet"));
+    }
+  }
+}
