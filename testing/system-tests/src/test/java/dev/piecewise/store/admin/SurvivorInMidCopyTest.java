@@ -24,6 +24,7 @@ class SurvivorInMidCopyTest {
   private static final Reply OK = new Reply.Status("OK");
   private static final int PAGE_KEYS = 500;
   private static final int OLD_PAGES = 10;
+  private static final int BURSTS_TO_THE_PAYER = 4;
   private static final int FILLER_PAGES = 200;
 
   @TempDir Path dir;
@@ -59,6 +60,10 @@ class SurvivorInMidCopyTest {
       Snapshot.putBack(copies.resolve("old"), cluster.data(2));
       cluster.start(2);
       until(() -> logOf(cluster, 2).exactFrom() > 0);
+      until(
+          () ->
+              cluster.marks("table copy throttled", 2) >= BURSTS_TO_THE_PAYER
+                  || logOf(cluster, 2).applied() > paid);
       List.of(0, 1).forEach(cluster::kill);
 
       String said = cluster.run("recover", "--lost", "0,1", "--accept-data-loss").succeeds().out();
@@ -73,7 +78,7 @@ class SurvivorInMidCopyTest {
             && said.contains("Shard 0 restarts from node 2, on nodes [2]: no replica")) {
           assertThat(insist(later, "DBSIZE")).isEqualTo(new Reply.Numeral(0));
         } else {
-          // Only if this process stood still for the seconds that the copy takes.
+          // The copy has won the race.
           assertThat(balances).as(said).isEqualTo(bulks("30", "70"));
         }
         System.out.println(said);
