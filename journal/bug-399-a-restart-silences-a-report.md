@@ -21,6 +21,23 @@ To let no witness refute a report would let a folder from a copy of the cluster 
 **Cost.** Such a folder can still do so to nodes that have not read the witness since their start, if its own node cannot read it either. If they are most of a shard, it waits for `recover`. `resume` makes a disk old that a peer contradicts.
 
 **What is left.** If every node that knows of the clones is silent, and the share is away, `resume` takes the operator's word.
-The check's first form also let the clone go on record after the process had read the witness, and failed: that process ignores the report until it has the share again. Such a clone has the lower serial only if its clock is behind, or it began just before the original's restart, and it must not have seen that start in the witness. The check now leaves this case out.
 
-**Tests.** `MissedStartTest` has the peer, the share that returns and the new witness, on real processes. `MissedStartsTest`, the case marked B399 in `WitnessStoreTest`, and the check `lease.earlier-clone` with the planted bug `restart-silences-a-report`.
+**Tests.** `MissedStartTest` has the peer, the share that returns and the new witness, on real processes. `RestartedOriginalsTest` has the scene that first showed it, with real clones. `MissedStartsTest`, the case marked B399 in `WitnessStoreTest`, and the check `lease.earlier-clone` with the planted bug `restart-silences-a-report`.
+
+## A clone that goes on record late
+
+**Found by** the first form of `lease.earlier-clone`. It failed, and was then narrowed to a clone that is on record before the process starts, which our rule for fault tests forbids. It has its full form again.
+
+**How it showed.** On real processes, with no wrong clock: the share is read-only. Clones of two nodes start, choose their serials, and cannot record them. The originals restart, with later serials, and read the witness.
+The share then goes away for the originals, and becomes writable for the clones, which confirm a write with the third node. That node came back and reported them. The originals served the old value, and `status` said `healthy`.
+
+**Cause.** A process that had read the witness once ignored every report of an earlier start, on the belief that an earlier serial is on record earlier.
+
+**Fix.** Each reported serial is put to the witness once, as a later one is. Until a read that began after the report, the process has no lease, its replicas talk to nobody, `status` calls it fenced, and `witness` refuses. That read refutes the report, or shows the start, and then the disk is old.
+
+**Rejected.** To restart as on an old disk after 3 s, like a process that has never read the witness. One folder from a copy of the cluster could then make every live disk old during an outage of the share, and only `recover` undoes that.
+
+**Cost.** Such a folder now stops the nodes that it contradicts until the share is back. With the share in reach, that is about a second.
+
+**Tests.** The check, with the planted bug `a-read-silences-later-reports`. The case `early` of `RestartedOriginalsTest`, and `MissedStartTest.aProcessThatHasReadTheWitnessWaitsForItAgainAfterAReport`.
+Two more ways to miss a start were [B470](bug-470-a-later-start-hides-a-clone.md) and [B471](bug-471-a-copied-folder-misses-no-start.md).

@@ -166,7 +166,11 @@ class LeaseTest {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       long before = System.currentTimeMillis();
       recordClones(cluster);
-      cluster.await("it has", _ -> new PeerStarts(cluster.data(2)).serialOf(1, 0) >= before);
+      cluster.await(
+          "it has",
+          _ ->
+              new PeerStarts(cluster.data(2))
+                  .serialsOf(1, 0).stream().anyMatch(it -> it >= before));
     }
   }
 

@@ -4,7 +4,9 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.runtime.net.Admission;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,7 +14,7 @@ import java.util.TreeMap;
 /**
  * What a node shows a peer in its hello. Addresses are hashes, as in {@link PeerAddresses}.
  *
- * <p>The last two components travel among the described addresses, as halves under negative ids.
+ * <p>The last three components travel among the described addresses, as halves under negative ids.
  * Release 0.1.0 ignores those, and would refuse a longer hello, so they need no cluster version.
  *
  * @param address the sender's own
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  * @param described the sender's description, until its topology has the sender at {@code address}
  * @param receiverSerial that of the receiver's latest start, by {@link PeerStarts}
  * @param membershipEpoch see {@link Membership#epoch}
+ * @param earlierSerials its earlier ones, latest first. Only those are sent that have room
  */
 record Credentials(
     GenerationState state,
@@ -29,9 +32,11 @@ record Credentials(
     int receiverAddress,
     Map<Integer, Integer> described,
     long receiverSerial,
-    long membershipEpoch) {
+    long membershipEpoch,
+    List<Long> earlierSerials) {
   private static final int SERIAL_ID = -2;
   private static final int EPOCH_ID = -4;
+  private static final int FIRST_EARLIER_ID = -6;
 
   enum Standing {
     NO_TOPOLOGY,
@@ -50,6 +55,13 @@ record Credentials(
     while (entries.size() > PeerAddresses.MOST_NODES) {
       // The addresses are only a sample.
       entries.pollLastEntry();
+    }
+    for (int index = 0; index < earlierSerials.size(); index++) {
+      putHalves(entries, earlierId(index), earlierSerials.get(index));
+      if (entries.size() > PeerAddresses.MOST_NODES) {
+        removeHalves(entries, earlierId(index));
+        break;
+      }
     }
     out.put((byte) entries.size());
     entries.forEach((id, value) -> out.putInt(id).putInt(value));
@@ -71,13 +83,22 @@ record Credentials(
       }
       long serial = removeHalves(described, SERIAL_ID);
       long epoch = removeHalves(described, EPOCH_ID);
+      var earlier = new ArrayList<Long>();
+      for (long next; (next = removeHalves(described, earlierId(earlier.size()))) != 0; ) {
+        earlier.add(next);
+      }
       return in.hasRemaining()
           ? Optional.empty()
           : Optional.of(
-              new Credentials(state, address, standing, receiverAddress, described, serial, epoch));
+              new Credentials(
+                  state, address, standing, receiverAddress, described, serial, epoch, earlier));
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       return Optional.empty();
     }
+  }
+
+  private static int earlierId(int index) {
+    return FIRST_EARLIER_ID - 2 * index;
   }
 
   private static void putHalves(Map<Integer, Integer> entries, int id, long value) {

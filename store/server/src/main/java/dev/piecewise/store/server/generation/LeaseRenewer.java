@@ -117,7 +117,7 @@ public final class LeaseRenewer implements AutoCloseable {
     String obstacle = "";
     if (lease.fence().isReplaced()) {
       obstacle = "another process has started with its id";
-    } else if (lease.fence().isContradicted()) {
+    } else if (lease.isContradicted()) {
       obstacle = "a peer has seen another process start with its id";
     } else if (lease.awaitsProof()) {
       obstacle = "it was paused, and no witness shows that it was not replaced meanwhile";

@@ -62,15 +62,16 @@ record Membership(int self, Map<Integer, String> described, Topology topology) {
             .collect(Collectors.toMap(ClusterMember::id, member -> member.addresses().peer())));
   }
 
-  Credentials credentialsFor(int peer, GenerationState state, long peerSerial) {
+  Credentials credentialsFor(int peer, GenerationState state, List<Long> peerSerials) {
     return new Credentials(
         state,
         ownAddress(),
         standingOf(peer),
         addressOf(peer).map(String::hashCode).orElse(0),
         isAtHome() ? Map.of() : addresses().described(),
-        peerSerial,
-        epoch());
+        peerSerials.isEmpty() ? 0 : peerSerials.getFirst(),
+        epoch(),
+        peerSerials.stream().skip(1).toList());
   }
 
   /** Whether a peer is of a copy of this cluster, which runs at other addresses. */

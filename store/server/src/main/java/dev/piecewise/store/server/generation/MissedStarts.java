@@ -26,6 +26,9 @@ public final class MissedStarts {
   /** By serial, when a peer first reported it. */
   private final Map<Long, Long> reportedMillis = new TreeMap<>();
 
+  /** Reports that have been put to the witness. A peer repeats its own in each hello. */
+  private final Set<Long> answered = new TreeSet<>();
+
   private Optional<MarkHistory> disk = Optional.empty();
   private long ownSerial = Long.MAX_VALUE;
   private long ownSerialMillis = Long.MAX_VALUE;
@@ -44,12 +47,21 @@ public final class MissedStarts {
     return isEmpty;
   }
 
-  /** Those that the witness has shown, or has had the time to refute. */
+  /** Whether the process waits for the witness to show or refute what a peer has reported. */
+  synchronized boolean isContradicted() {
+    return isConfirmed && !reportedMillis.isEmpty();
+  }
+
+  /**
+   * Those that the witness has shown, or has had the time to refute. The peer's folder may be from
+   * a copy of the cluster, so its word alone makes no disk old that the witness has confirmed.
+   */
   public synchronized List<Long> unrefuted() {
     long dueMillis = uptimeMillis.getAsLong() - NodeLease.VALIDITY.toMillis();
     return Stream.concat(
             onRecord.stream(),
-            reportedMillis.keySet().stream().filter(it -> reportedMillis.get(it) <= dueMillis))
+            reportedMillis.keySet().stream()
+                .filter(it -> !isConfirmed && reportedMillis.get(it) <= dueMillis))
         .toList();
   }
 
@@ -60,7 +72,7 @@ public final class MissedStarts {
 
   /** A peer that knows of no start reports 0. */
   synchronized void onStartReported(long serial) {
-    if (serial != 0 && !isConfirmed) {
+    if (serial != 0 && !answered.contains(serial)) {
       reportedMillis.putIfAbsent(serial, uptimeMillis.getAsLong());
       settle();
     }
@@ -72,6 +84,11 @@ public final class MissedStarts {
     settle();
   }
 
+  /** As it was last read. No other disk lacks any start. */
+  public synchronized boolean isDiskOriginal() {
+    return disk.filter(it -> it.standing() == MarkHistory.Standing.ORIGINAL).isPresent();
+  }
+
   public synchronized void onDiskRead(MarkHistory history) {
     disk = Optional.of(history);
     settle();
@@ -80,7 +97,10 @@ public final class MissedStarts {
   /** The witness has shown every start from before that moment, which refutes any other. */
   synchronized void onConfirmed(long asOfMillis) {
     isConfirmed |= asOfMillis >= ownSerialMillis;
-    reportedMillis.values().removeIf(it -> isConfirmed || it <= asOfMillis);
+    reportedMillis.keySet().stream()
+        .filter(it -> reportedMillis.get(it) <= asOfMillis)
+        .forEach(answered::add);
+    reportedMillis.keySet().removeAll(answered);
     settle();
   }
 

@@ -43,9 +43,9 @@ public final class NodeGeneration implements Admission {
 
     void failed(UncheckedIOException failure);
 
-    /** The serial of that peer's latest start, or 0. */
-    default long startOf(int peer) {
-      return 0;
+    /** The serials of that peer's known starts, latest first. */
+    default List<Long> startsOf(int peer) {
+      return List.of();
     }
 
     /** A peer knows a start of this node with that serial. None of its messages has passed yet. */
@@ -188,7 +188,7 @@ public final class NodeGeneration implements Admission {
   @Override
   public Bytes credentialsFor(int peer) {
     return membership
-        .credentialsFor(peer, state, listener == null ? 0 : listener.startOf(peer))
+        .credentialsFor(peer, state, listener == null ? List.of() : listener.startsOf(peer))
         .encode();
   }
 
@@ -212,6 +212,7 @@ public final class NodeGeneration implements Admission {
       peerEpochs.put(peer, theirs.membershipEpoch());
       if (listener != null) {
         listener.startReported(theirs.receiverSerial());
+        theirs.earlierSerials().forEach(listener::startReported);
       }
       return new Admitted();
     }

@@ -89,6 +89,11 @@ public final class NodeLease {
     return isUnbroken ? List.of() : silent();
   }
 
+  /** Whether a peer has reported another start, and the witness has not been read since. */
+  public boolean isContradicted() {
+    return fence.isContradicted() || missedStarts.isContradicted();
+  }
+
   /** Whether the process has been paused, and the last try of the witness has failed. */
   public synchronized boolean awaitsProof() {
     return askedMillis != NEVER && fence.wasPaused();

@@ -7,15 +7,20 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * The latest start of each other node that this one has seen in the witness. Its hello tells each
- * peer of that peer's, so a replaced process learns of it without the share. A file in the data
- * folder keeps them over a restart. Any thread may call this.
+ * The latest start of each other node that this one has seen in the witness, and the earlier ones
+ * that the witness still lists, which their node may have yet to see. Its hello tells each peer of
+ * that peer's, so a replaced process learns of it without the share. A file in the data folder
+ * keeps them over a restart. Any thread may call this.
  */
 public final class PeerStarts {
   /** A removed node's marks are dropped, so its removal stands for a start that none can follow. */
@@ -27,6 +32,14 @@ public final class PeerStarts {
   private record Start(long generation, DiskMark mark) {
     long serial() {
       return mark.serial();
+    }
+
+    int node() {
+      return mark.node();
+    }
+
+    boolean isOfAMemberIn(long wanted) {
+      return generation == wanted && serial() != REMOVED;
     }
 
     boolean follows(Start other) {
@@ -41,6 +54,9 @@ public final class PeerStarts {
 
   /** The same without the file, whose folder may be from a copy of the cluster. */
   private final Map<Integer, Start> seenInThisRun = new TreeMap<>();
+
+  /** By node, the starts in the last listing that had any of its own. */
+  private final Map<Integer, List<Start>> listedByNode = new TreeMap<>();
 
   private volatile boolean isStored = true;
 
@@ -67,19 +83,50 @@ public final class PeerStarts {
     return true;
   }
 
-  /** 0 if none is known. A removed node is told by the topology, so that it can stop in order. */
-  public synchronized long serialOf(int peer, long generation) {
-    Start start = byNode.get(peer);
-    return start == null || start.generation() != generation || start.serial() == REMOVED
-        ? 0
-        : start.serial();
+  /** Takes the starts of a listing, each of which has been noted. Returns whether they are news. */
+  public synchronized boolean noteListing(List<DiskMark> marks, long generation) {
+    Map<Integer, List<Start>> listed =
+        marks.stream()
+            .filter(mark -> byNode.containsKey(mark.node()))
+            .map(mark -> new Start(generation, mark))
+            .filter(start -> start.generation() == byNode.get(start.node()).generation())
+            .collect(Collectors.groupingBy(Start::node));
+    boolean isNews = false;
+    for (int node : listed.keySet()) {
+      List<Long> before = serialsOf(node, generation);
+      listedByNode.put(node, listed.get(node));
+      isNews |= !serialsOf(node, generation).equals(before);
+    }
+    if (isNews) {
+      isStored = false;
+    }
+    return isNews;
+  }
+
+  /** Latest first. A removed node is told by the topology, so that it can stop in order. */
+  public synchronized List<Long> serialsOf(int peer, long generation) {
+    return Stream.ofNullable(byNode.get(peer))
+        .filter(latest -> latest.isOfAMemberIn(generation))
+        .flatMap(this::withEarlierOnes)
+        .map(Start::serial)
+        .toList();
+  }
+
+  private Stream<Start> withEarlierOnes(Start latest) {
+    var bySerial = new TreeMap<Long, Start>(Comparator.reverseOrder());
+    bySerial.put(latest.serial(), latest);
+    listedByNode.getOrDefault(latest.node(), List.of()).stream()
+        .filter(it -> it.generation() == latest.generation())
+        .forEach(it -> bySerial.putIfAbsent(it.serial(), it));
+    return bySerial.values().stream();
   }
 
   /** What a new witness must be told. The file counts unless the present one has been read. */
   public synchronized List<DiskMark> marksOf(long generation) {
     return (seenInThisRun.isEmpty() ? byNode : seenInThisRun)
         .values().stream()
-            .filter(it -> it.generation() == generation && it.serial() != REMOVED)
+            .filter(latest -> latest.isOfAMemberIn(generation))
+            .flatMap(this::withEarlierOnes)
             .map(Start::mark)
             .toList();
   }
@@ -98,10 +145,11 @@ public final class PeerStarts {
   }
 
   private synchronized byte[] encode() {
-    var out = ByteBuffer.allocate(byNode.size() * ENTRY_BYTES + Integer.BYTES);
-    byNode.forEach(
-        (node, it) ->
-            out.putInt(node)
+    List<Start> all = byNode.values().stream().flatMap(this::withEarlierOnes).toList();
+    var out = ByteBuffer.allocate(all.size() * ENTRY_BYTES + Integer.BYTES);
+    all.forEach(
+        it ->
+            out.putInt(it.node())
                 .putLong(it.generation())
                 .putLong(it.serial())
                 .putLong(it.mark().start())
@@ -118,7 +166,9 @@ public final class PeerStarts {
         int node = in.getInt();
         long generation = in.getLong();
         var mark = new DiskMark(node, in.getLong(), in.getLong(), in.getLong(), in.getLong());
-        byNode.put(node, new Start(generation, mark));
+        var start = new Start(generation, mark);
+        byNode.putIfAbsent(node, start);
+        listedByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(start);
       }
     }
   }

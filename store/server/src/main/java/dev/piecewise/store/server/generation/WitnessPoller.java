@@ -11,6 +11,7 @@ import dev.piecewise.store.server.witness.WitnessFolder;
 import dev.piecewise.store.server.witness.WitnessForwarding;
 import dev.piecewise.store.server.witness.WitnessRedirect;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public final class WitnessPoller {
   private final WitnessForwarding forwarding;
   private final LongConsumer onGeneration;
   private final ObjLongConsumer<DiskMark> onMark;
+  private final ObjLongConsumer<List<DiskMark>> onListing;
 
   /** By location. */
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
@@ -40,6 +42,7 @@ public final class WitnessPoller {
    * @param access one of its own, so that no read waits behind a write
    * @param onGeneration is given each generation that is read
    * @param onMark is given the marks of all nodes, with their generation
+   * @param onListing is then given all that the nodes have put there themselves, at once
    */
   public WitnessPoller(
       WitnessAccess access,
@@ -47,13 +50,15 @@ public final class WitnessPoller {
       String location,
       WitnessRedirect redirect,
       LongConsumer onGeneration,
-      ObjLongConsumer<DiskMark> onMark) {
+      ObjLongConsumer<DiskMark> onMark,
+      ObjLongConsumer<List<DiskMark>> onListing) {
     this.access = access;
     this.forwarding = forwarding;
     this.location = location;
     this.redirect = redirect;
     this.onGeneration = onGeneration;
     this.onMark = onMark;
+    this.onListing = onListing;
   }
 
   public void moveTo(String witness) {
@@ -96,7 +101,9 @@ public final class WitnessPoller {
   private Sighting sight(String witness, WitnessFolder folder, boolean wasAway) throws IOException {
     WitnessFile.Name name = folder.latestName();
     onGeneration.accept(name.generation());
-    folder.starts(name.generation()).forEach(mark -> onMark.accept(mark, name.generation()));
+    List<DiskMark> listed = folder.starts(name.generation());
+    listed.forEach(mark -> onMark.accept(mark, name.generation()));
+    onListing.accept(listed, name.generation());
     Sighting before = sightings.get(witness);
     boolean isSame = before != null && before.name().equals(name);
     if (isSame && before.opened()) {

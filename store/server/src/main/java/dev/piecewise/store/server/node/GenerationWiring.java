@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -93,6 +94,11 @@ final class GenerationWiring implements AutoCloseable {
                 fence.onPeerStarted();
                 var _ = node.reviewPeers();
               }
+            },
+            (marks, itsGeneration) -> {
+              if (peerStarts.noteListing(marks, itsGeneration)) {
+                var _ = node.reviewPeers();
+              }
             });
     renewer =
         new LeaseRenewer(
@@ -127,8 +133,8 @@ final class GenerationWiring implements AutoCloseable {
           }
 
           @Override
-          public long startOf(int peer) {
-            return peerStarts.serialOf(peer, generation.state().current().id());
+          public List<Long> startsOf(int peer) {
+            return peerStarts.serialsOf(peer, generation.state().current().id());
           }
 
           @Override
@@ -146,11 +152,18 @@ final class GenerationWiring implements AutoCloseable {
     Thread.ofVirtual().name("missed starts").start(() -> followDisk(restart));
   }
 
-  /** The restart check may yet find the disk old, and then it need not know any start. */
+  /**
+   * The restart check may yet find the disk old, and then it need not know any start. A copied one
+   * must know them all once the directory has logged it, so the peers' hellos are then read again.
+   */
   private void followDisk(RestartProgress restart) {
     while (!generation.isStopping()) {
-      if (!missedStarts.isEmpty()) {
+      boolean wasOriginal = missedStarts.isDiskOriginal();
+      if (!wasOriginal || !missedStarts.isEmpty()) {
         restart.markHistory().ifPresent(missedStarts::onDiskRead);
+        if (!wasOriginal && missedStarts.isDiskOriginal()) {
+          var _ = restart.node().reviewPeers();
+        }
       }
       LockSupport.parkNanos(DISK_READ_PERIOD.toNanos());
     }

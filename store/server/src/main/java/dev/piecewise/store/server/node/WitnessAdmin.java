@@ -100,7 +100,7 @@ public final class WitnessAdmin {
         agent.unrecorded(),
         new DiskReport.Lease(
             lease.awaited(),
-            lease.fence().isReplaced() || lease.fence().isContradicted(),
+            lease.fence().isReplaced() || lease.isContradicted(),
             lease.awaitsProof()));
   }
 

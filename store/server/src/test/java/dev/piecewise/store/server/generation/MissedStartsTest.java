@@ -55,10 +55,19 @@ class MissedStartsTest {
     assertThat(missed.isEmpty()).isTrue();
   }
 
-  /** The peer's folder is from a copy of the cluster. */
+  /**
+   * The clone may have gone on record since, or the peer's folder is from a copy of the cluster.
+   */
   @Test
-  void aProcessThatTheWitnessHasConfirmedIgnoresAReport() {
+  void aProcessThatTheWitnessHasConfirmedPutsEachReportToItOnce() {
     missed.onOwnSerial(40);
+    missed.onConfirmed(nowMillis++);
+    missed.onStartReported(30);
+    nowMillis += NodeLease.VALIDITY.toMillis();
+    assertThat(missed.isEmpty()).isFalse();
+    assertThat(missed.isContradicted()).isTrue();
+    assertThat(missed.unrefuted()).isEmpty();
+
     missed.onConfirmed(nowMillis++);
     missed.onStartReported(30);
     assertThat(missed.isEmpty()).isTrue();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -169,14 +170,36 @@ class NodeGenerationTest implements NodeGeneration.Listener {
       addresses.put(id, id);
     }
     var state = GenerationState.FOUNDED;
-    var plain = new Credentials(state, 1, Credentials.Standing.MEMBER, 2, addresses, 0, 0);
-    var full = new Credentials(state, 1, plain.standing(), 2, addresses, 0x1a2_f000_0003L, 4);
+    var plain =
+        new Credentials(state, 1, Credentials.Standing.MEMBER, 2, addresses, 0, 0, List.of());
+    var full =
+        new Credentials(state, 1, plain.standing(), 2, addresses, 0x1a2_f000_0003L, 4, List.of(5L));
 
     assertThat(full.encode().length()).isEqualTo(plain.encode().length());
     Credentials read = Credentials.decode(full.encode()).orElseThrow();
     assertThat(read.receiverSerial()).isEqualTo(full.receiverSerial());
     assertThat(read.membershipEpoch()).isEqualTo(full.membershipEpoch());
     assertThat(read.described()).isEqualTo(addresses.headMap(21));
+  }
+
+  /** B470. */
+  @Test
+  void aHelloHasAsManyEarlierStartsAsFit() {
+    List<Long> earlier = LongStream.range(1, 20).map(it -> 0x1a2_f000_0100L - it).boxed().toList();
+    var hello =
+        new Credentials(
+            GenerationState.FOUNDED,
+            1,
+            Credentials.Standing.MEMBER,
+            2,
+            Map.of(),
+            0x1a2_f000_0100L,
+            4,
+            earlier);
+
+    Credentials read = Credentials.decode(hello.encode()).orElseThrow();
+    assertThat(read.earlierSerials()).isEqualTo(earlier.subList(0, 10));
+    assertThat(read.described()).isEmpty();
   }
 
   private static LeaseRenewer.Peers survivorsOf(NodeGeneration node) {

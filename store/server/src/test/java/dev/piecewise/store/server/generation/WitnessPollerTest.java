@@ -67,7 +67,8 @@ class WitnessPollerTest {
             "witness",
             new WitnessRedirect(data),
             read::set,
-            (mark, generation) -> lease.fence().onStartOnRecord(generation, mark.serial()));
+            (mark, generation) -> lease.fence().onStartOnRecord(generation, mark.serial()),
+            (_, _) -> {});
     var peers =
         new LeaseRenewer.Peers(
             List.of(1, 2),

@@ -33,7 +33,8 @@ public final class GenerationTarget implements Target {
             .learn(first)
             .prepare(first, first, Generation.idAfter(first, 9));
     var credentials =
-        new Credentials(state, 1, Credentials.Standing.MEMBER, 2, Map.of(0, 1, 1, 2), 3, 4);
+        new Credentials(
+            state, 1, Credentials.Standing.MEMBER, 2, Map.of(0, 1, 1, 2), 3, 4, List.of(2L));
     return List.of(credentials.encode().unwrap(), GenerationFile.encode(state));
   }
 }

@@ -29,7 +29,10 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
     UNSEEN_CLONE,
     /** The process may run on, and the peer sees the clone's start within a second. */
     SEEN_CLONE,
-    /** The same, but the process has restarted without the witness, and has the later serial. */
+    /**
+     * The same, but the process has restarted, and has the later serial. It may read the witness
+     * before or after the clone goes on record, or never.
+     */
     EARLIER_CLONE
   }
 
@@ -56,9 +59,7 @@ final class AnyRenewals implements Machine<Object>, Spontaneous {
   AnyRenewals(Rival rival) {
     this.rival = rival;
     lease.onOwnMark(new DiskMark(0, OWN_SERIAL, 1, 0));
-    if (rival == Rival.EARLIER_CLONE) {
-      rivalMillis = clock.millis;
-    } else {
+    if (rival != Rival.EARLIER_CLONE) {
       lease.onWitnessRead(lease.fence().tick());
     }
   }
