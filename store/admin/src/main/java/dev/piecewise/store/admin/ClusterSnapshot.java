@@ -458,8 +458,15 @@ public record ClusterSnapshot(
     long voters = child.replicas().stream().filter(id -> !config.node(id).removed()).count();
     return 2 * counting > voters
         ? Optional.empty()
-        : Optional.of(
-            new Verdict(Health.UNAVAILABLE, Diagnosis.ofUnavailable(conditions).ofChild(child)));
+        : Optional.of(new Verdict(Health.UNAVAILABLE, diagnose(conditions).ofChild(child)));
+  }
+
+  private Diagnosis diagnose(Map<Integer, ReplicaCondition> conditions) {
+    Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+    return diagnosis.causes().getOrDefault(ReplicaCondition.WAITING, List.of()).stream()
+            .allMatch(node -> reports.get(node).disk().hasStaleRecord())
+        ? diagnosis.withStaleRecord()
+        : diagnosis;
   }
 
   private Verdict judge(
@@ -482,7 +489,7 @@ public record ClusterSnapshot(
       guestsOf(group)
           .filter(node -> reports.containsKey(node) && reports.get(node).diskHung())
           .forEach(node -> conditions.put(node, ReplicaCondition.DISK_HUNG));
-      Diagnosis diagnosis = Diagnosis.ofUnavailable(conditions);
+      Diagnosis diagnosis = diagnose(conditions);
       if (!conditions.containsValue(ReplicaCondition.DOWN)
           && !reports.isEmpty()
           && reports.values().stream().allMatch(it -> it.epoch() < 0)) {

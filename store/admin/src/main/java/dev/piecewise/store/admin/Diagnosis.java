@@ -39,6 +39,10 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
       "Bring back the witness, and every node. Or, if `recover` has not been run on the nodes that"
           + " are out of reach, and no clone has replaced a node, run `resume`.";
 
+  private static final String WITNESS_CURE =
+      "Start every node, and bring the witness back if the cluster has one. Or, if no disk has gone"
+          + " back to a snapshot, run `resume`.";
+
   /** For a group that does not serve. Takes the condition of each member, by node. */
   static Diagnosis ofUnavailable(Map<Integer, ReplicaCondition> members) {
     var causes = causesIn(members);
@@ -55,6 +59,18 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
         "No node that answers has a topology, so none can start a replica.",
         "Start every node. If that does not help within a minute, run `recover --accept-data-loss`,"
             + " which reads the topology from the directory.");
+  }
+
+  /** The same causes, where those that wait have read the witness, and found its record stale. */
+  Diagnosis withStaleRecord() {
+    return cure.equals(WITNESS_CURE)
+        ? new Diagnosis(
+            causes,
+            reason,
+            "The witness is in reach, but its record had stopped before these disks did. Start"
+                + " every node, each on its latest disk. If that does not help, and no disk has"
+                + " gone back to a snapshot, run `resume`.")
+        : this;
   }
 
   /** For a group that serves with fewer sound replicas than the number that it should have. */
@@ -171,8 +187,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
     boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG, OLD_DISK).size() > voters;
     if (causes.containsKey(WAITING) && !logsLost) {
-      return "Start every node, and bring the witness back if the cluster has one. Or, if no disk"
-          + " has gone back to a snapshot, run `resume`.";
+      return WITNESS_CURE;
     } else if (logsLost && causes.containsKey(OLD_DISK)) {
       return ("Start %s on the latest disk again. If that is gone, or the shard still waits, start"
               + " every other node and run `recover --accept-data-loss`, which names the slots"

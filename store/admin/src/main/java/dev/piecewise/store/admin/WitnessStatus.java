@@ -86,8 +86,7 @@ public record WitnessStatus(
           Diagnosis.LEASE_CURE,
           former);
     } else if (!troubled.isEmpty()
-        && troubled.stream()
-            .allMatch(it -> it.disk().witnessProblem().equals(RestartRules.STALE_RECORD))) {
+        && troubled.stream().allMatch(it -> it.disk().hasStaleRecord())) {
       return new WitnessStatus(
           folder,
           State.OK,

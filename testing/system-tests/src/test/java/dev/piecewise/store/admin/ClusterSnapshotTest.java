@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.placement.RestartRules;
 import dev.piecewise.store.server.generation.GenerationState;
 import dev.piecewise.store.server.generation.PeerAddresses;
 import dev.piecewise.store.server.node.Address;
@@ -155,6 +156,18 @@ class ClusterSnapshotTest {
     assertThat(Resumption.objectionIn(cluster)).isEmpty();
     assertThat(Resumption.of(cluster))
         .isEqualTo(new Resumption(List.of(0, 1, 2), List.of(3), List.of()));
+  }
+
+  /** B472. */
+  @Test
+  void aWitnessWhoseRecordIsStaleIsNotToBeBroughtBack() {
+    var stale = new DiskReport(DiskVerdict.WAITING, 1, "/w", RestartRules.STALE_RECORD, List.of());
+
+    assertThat(allRestarted(stale, stale, stale).status().ownerOf(0).diagnosis().cure())
+        .contains("its record had stopped", "`resume`")
+        .doesNotContain("witness back");
+    assertThat(allRestarted(stale, STRANDED, STRANDED).status().ownerOf(0).diagnosis().cure())
+        .contains("bring the witness back");
   }
 
   @Test

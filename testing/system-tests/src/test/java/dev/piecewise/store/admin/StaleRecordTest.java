@@ -47,7 +47,9 @@ class StaleRecordTest {
               it ->
                   String.valueOf(it.witness().reason())
                       .contains("0, 1 and 2, the record had stopped"));
-      assertThat(status.ownerOf(0).diagnosis().cure()).contains("`resume`");
+      assertThat(status.ownerOf(0).diagnosis().cure())
+          .contains("`resume`")
+          .doesNotContain("witness back");
 
       cluster.run("resume").succeeds();
       assertHolds(cluster, 0, "k", "old");

@@ -2,6 +2,7 @@ package dev.piecewise.store.server.node;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.piecewise.store.contracts.placement.DiskVerdict;
+import dev.piecewise.store.placement.RestartRules;
 import java.util.List;
 import java.util.Objects;
 
@@ -53,6 +54,11 @@ public record DiskReport(
   /** Whether it answers no client until the witness or its peers return, or {@code resume}. */
   public boolean awaitsLease() {
     return !lease.awaited().isEmpty() || lease.inDoubt();
+  }
+
+  /** Whether it has read the witness, and the record there is too old to vouch for its disk. */
+  public boolean hasStaleRecord() {
+    return RestartRules.STALE_RECORD.equals(witnessProblem);
   }
 
   /** Whether only the directory, a witness that returns, or {@code resume} can end its wait. */
