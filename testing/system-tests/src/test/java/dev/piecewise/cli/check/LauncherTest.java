@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,33 @@ class LauncherTest {
     assertThat(launch(root, "check")).contains("Building");
   }
 
+  @Test
+  void aDependentModuleMayHaveOnlyTests(@TempDir Path root) throws Exception {
+    Path source = Files.createDirectories(root.resolve("shop/src/main/java")).resolve("Till.java");
+    Files.writeString(source, "int most = 1;");
+    Files.createDirectories(root.resolve("tests/src/test/java"));
+    String shop = "<artifactId>piecewise-shop<";
+    FileTime longAgo = FileTime.fromMillis(1_000_000);
+    for (var pom :
+        Map.of(
+                "pom.xml",
+                "<module>shop</module>\n<module>tests</module>\n",
+                "shop/pom.xml",
+                shop,
+                "tests/pom.xml",
+                "<artifactId>piecewise-tests<\n" + shop)
+            .entrySet()) {
+      Files.setLastModifiedTime(
+          Files.writeString(root.resolve(pom.getKey()), pom.getValue()), longAgo);
+    }
+    install(root);
+    Files.setLastModifiedTime(root.resolve("cli/target/built"), FileTime.fromMillis(2_000_000));
+    Files.writeString(root.resolve("cli/target/built.sources"), "./shop/src/main/java/Till.java\n");
+
+    assertThat(launch(root, "check")).contains("Compiling").doesNotContain("find:", "Building");
+    assertThat(root.resolve("cli/target/edits/sources")).content().contains("Till.java");
+  }
+
   private static void install(Path root) throws IOException {
     Files.copy(
         Bugs.root().resolve("piecewise"),
@@ -46,7 +74,7 @@ class LauncherTest {
     Files.createFile(Files.createDirectories(root.resolve("cli/target")).resolve("built"));
     Files.writeString(root.resolve("release"), "JAVA_VERSION=\"25\"\n");
     Path bin = Files.createDirectory(root.resolve("bin"));
-    for (String tool : new String[] {"java", "javac", "mvn"}) {
+    for (String tool : new String[] {"java", "javac", "javap", "mvn"}) {
       Files.setPosixFilePermissions(
           Files.writeString(bin.resolve(tool), "#!/bin/sh\necho \"$@\"\n"),
           PosixFilePermissions.fromString("rwx------"));
