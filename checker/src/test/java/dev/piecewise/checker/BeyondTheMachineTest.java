@@ -8,10 +8,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piecewise.checker.Fixtures.Idle;
 import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
+import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.AbstractList;
+import java.util.Base64;
 import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +34,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -166,6 +183,73 @@ class BeyondTheMachineTest {
     assertNamed(doing(() -> ADDER.add(2)), "ADDER");
   }
 
+  private static final ThreadLocal<int[]> OWN = ThreadLocal.withInitial(() -> new int[1]);
+  private static final List<ThreadLocal<String>> NESTED = List.of(new InheritableThreadLocal<>());
+  private static final ClassValue<int[]> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected int[] computeValue(Class<?> type) {
+          return new int[1];
+        }
+      };
+
+  @Test
+  void whatKeepsItsContentsElsewhereIsRefused() {
+    assertRefused(doing(() -> OWN.get()[0] = 1), "OWN holds a ThreadLocal");
+    assertRefused(doing(() -> NESTED.getFirst().set("v")), "NESTED holds a ThreadLocal");
+    assertRefused(doing(() -> BY_CLASS.get(Object.class)[0] = 1), "BY_CLASS holds a ClassValue");
+  }
+
+  private static final Iterator<Integer> IDS = Stream.iterate(0, id -> id + 1).iterator();
+  private static final Matcher MATCHER = Pattern.compile("a").matcher("");
+  private static final Reference<int[]> SOFT = new SoftReference<>(new int[1]);
+  private static final Phaser PHASER = new Phaser(1);
+  private static final MessageDigest DIGEST = sha256();
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Test
+  void anyOtherClassOfTheJdkIsLookedInto() {
+    assertNamed(doing(() -> IDS.next()), "IDS");
+    assertNamed(doing(() -> MATCHER.reset("aa")), "MATCHER");
+    assertNamed(doing(() -> SOFT.get()[0] = 1), "SOFT");
+    assertNamed(doing(() -> PHASER.arrive()), "PHASER");
+    assertNamed(doing(() -> DIGEST.update((byte) 1)), "DIGEST");
+  }
+
+  private static final Pattern WORD = Pattern.compile("(?<word>\\w+)");
+  private static final DateTimeFormatter DAY = DateTimeFormatter.ofPattern("d MMM", Locale.ROOT);
+  private static final ZoneId ZONE = ZoneId.of("Europe/Paris");
+  private static final Path FOLDER = Path.of("a", "b");
+  private static final Charset CHARSET = StandardCharsets.UTF_8;
+  private static final Base64.Encoder BASE64 = Base64.getEncoder();
+  private static final HexFormat HEX = HexFormat.of();
+  private static final ByteBuffer DIRECT = ByteBuffer.allocateDirect(8);
+  private static final Object MONITOR = new Object();
+
+  private static List<Object> useConstants() {
+    synchronized (MONITOR) {
+      return List.of(
+          WORD.matcher("a").replaceAll("${word}"),
+          DAY.format(Instant.EPOCH.atZone(ZONE)),
+          FOLDER.getFileName().toString() + FOLDER,
+          BASE64.encodeToString("a".getBytes(CHARSET)),
+          HEX.toHexDigits(DIRECT.get(0) + ByteBuffer.allocateDirect(8).get(0)));
+    }
+  }
+
+  @Test
+  void butItsConstantsMayFillTheirCaches() {
+    Result result = doing(BeyondTheMachineTest::useConstants).run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+  }
+
   static final class Flusher extends Thread {}
 
   private static void handTo(Executor executor) {
@@ -205,9 +289,13 @@ class BeyondTheMachineTest {
   }
 
   private static void assertNamed(Check check, String field) {
+    assertRefused(check, "static state has changed", field);
+  }
+
+  private static void assertRefused(Check check, String... words) {
     Result result = check.run(OPTIONS);
-    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(result.summary()).contains("static state has changed", field);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains(words);
   }
 
   static final class Quitter extends Idle {

@@ -3,6 +3,7 @@ package dev.piecewise.checker.step;
 import dev.piecewise.checker.agent.NondeterminismDetector;
 import dev.piecewise.checker.agent.StaticUses;
 import dev.piecewise.checker.value.ReachableContents;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,13 +65,26 @@ public final class StaticState implements StaticUses {
     used.putIfAbsent(field, false);
   }
 
-  /** Why the search cannot pass, if any of them has changed. */
+  /** Why the search cannot pass, if any of them has changed, or could do so unseen. */
   public Optional<String> objection() {
-    return used.keySet().stream()
+    List<String> fields = used.keySet().stream().sorted().toList();
+    return fields.stream()
         .filter(StaticState::hasChanged)
-        .sorted()
         .reduce((some, next) -> some + ", " + next)
-        .map(fields -> SearchInconclusive.unrepeatable(CHANGED + fields + ADVICE).getMessage());
+        .map(changed -> CHANGED + changed + ADVICE)
+        .or(() -> fields.stream().flatMap(field -> unseenIn(field).stream()).findFirst())
+        .map(why -> SearchInconclusive.unrepeatable(why).getMessage());
+  }
+
+  private static Optional<String> unseenIn(String field) {
+    return FIRST_SIGHTS
+        .get(field)
+        .contents
+        .opaquePart()
+        .map(
+            type ->
+                "the static field %s holds a %s, whose contents all nodes and runs may share. Keep them in a machine"
+                    .formatted(field, type.getSimpleName()));
   }
 
   private static boolean hasChanged(String field) {

@@ -1,6 +1,7 @@
 package dev.piecewise.checker.value;
 
 import dev.piecewise.checker.agent.Agent;
+import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -16,20 +17,34 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What an object leads to, only so as to tell later whether that has changed. Unlike an {@link
  * ObjectSnapshot} it takes any graph, of any depth, and calls no constructor.
  */
 public final class ReachableContents {
-  /** Other classes of the JDK fill caches, or lead to the whole JVM. Containers are listed. */
-  private static final Pattern READ_BY_FIELDS =
+  /**
+   * The JDK's classes, with their subclasses, that are not looked into. The first are immutable but
+   * fill caches, the next can only be written to, and the last stand for parts of the JVM.
+   */
+  private static final Pattern HOLDS_NO_STATE =
       Pattern.compile(
-          "java\\.(nio\\.\\w*Buffer\\w*|io\\.(ByteArray|CharArray|String)\\w+"
-              + "|lang\\.AbstractStringBuilder"
-              + "|util\\.(StringJoiner|SplittableRandom|\\w+SummaryStatistics|zip\\.\\w+32C?"
-              + "|concurrent\\.(atomic\\..+|Semaphore|CountDownLatch|CompletableFuture"
-              + "|locks\\.AbstractQueuedSynchronizer)))|jdk\\.internal\\.random\\..+");
+          "java\\.(time\\..+|math\\..+|util\\.regex\\.Pattern|nio\\.charset\\.Charset|io\\.File"
+              + "|net\\.(URL|InetAddress)"
+              + "|io\\.Print(Stream|Writer)"
+              + "|lang\\.(Thread|ThreadGroup|ClassLoader|Module|(invoke|reflect|constant)\\..+)"
+              + "|security\\.Provider|nio\\.file\\.FileSystem)|sun\\.nio\\.fs\\.\\w+Path");
+
+  private static final ClassValue<Boolean> IS_STATELESS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return type.getClassLoader() == null
+              && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                  .anyMatch(each -> HOLDS_NO_STATE.matcher(each.getName()).matches());
+        }
+      };
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -39,9 +54,7 @@ public final class ReachableContents {
           for (Class<?> each = type; each != null; each = each.getSuperclass()) {
             if (each.getClassLoader() != null) {
               fields.addAll(List.of(each.getDeclaredFields()));
-            } else if (JdkTypes.isPlainObject(each)
-                || JdkTypes.isFunction(each)
-                || READ_BY_FIELDS.matcher(each.getName()).matches()) {
+            } else if (!each.isArray() && !isListed(each) && !IS_STATELESS.get(each)) {
               Agent.open(each);
               fields.addAll(List.of(each.getDeclaredFields()));
             }
@@ -57,6 +70,7 @@ public final class ReachableContents {
   private record Holder(Object object, List<Object> parts) {}
 
   private final List<Holder> holders = new ArrayList<>();
+  private Class<?> opaque;
 
   public ReachableContents(Object root) {
     var reached = new ArrayList<>();
@@ -64,7 +78,9 @@ public final class ReachableContents {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!reached.isEmpty()) {
       Object object = reached.removeLast();
-      if (hasParts(object) && seen.add(object)) {
+      if (object instanceof ThreadLocal || object instanceof ClassValue) {
+        opaque = object instanceof ThreadLocal ? ThreadLocal.class : ClassValue.class;
+      } else if (hasParts(object) && seen.add(object)) {
         if (isPrimitiveArray(object)) {
           holders.add(new Holder(object, List.of(copyOf(object))));
           continue;
@@ -83,8 +99,14 @@ public final class ReachableContents {
         && switch (ClassLayout.of(object).kind) {
           case ATOM -> object instanceof Enum<?>;
           case LOGGER -> false;
-          default -> true;
+          default -> !IS_STATELESS.get(object.getClass());
         };
+  }
+
+  /** Whether its methods tell its contents. Its fields may hold caches, or lead to its siblings. */
+  private static boolean isListed(Class<?> type) {
+    return Stream.of(Collection.class, Map.class, Reference.class)
+        .anyMatch(container -> container.isAssignableFrom(type));
   }
 
   private static boolean isPrimitiveArray(Object object) {
@@ -139,17 +161,20 @@ public final class ReachableContents {
       parts.addAll(map.values());
     } else if (object instanceof Collection<?> elements) {
       parts.addAll(elements);
-    } else if (object instanceof Optional<?> optional) {
-      parts.add(optional.orElse(null));
+    } else if (object instanceof Reference<?> reference) {
+      parts.add(reference.get());
     } else if (object instanceof ByteBuffer buffer && buffer.isDirect()) {
       parts.add(buffer.duplicate().clear().hashCode());
-    } else if (ClassLayout.of(object).kind == ClassLayout.Kind.CLONEABLE) {
-      parts.add(object.toString());
     }
   }
 
   private static boolean cachesHashCode(Field field) {
     return field.getType() == int.class && field.getName().matches("(?i).*hash(code)?");
+  }
+
+  /** A class among the contents that keeps its own elsewhere, so that no change would show. */
+  public Optional<Class<?>> opaquePart() {
+    return Optional.ofNullable(opaque);
   }
 
   public boolean mayChange() {
