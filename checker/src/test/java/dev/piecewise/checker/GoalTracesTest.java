@@ -1,11 +1,17 @@
 package dev.piecewise.checker;
 
+import static dev.piecewise.checker.Fixtures.ALICE;
+import static dev.piecewise.checker.Fixtures.BOB;
 import static dev.piecewise.checker.Fixtures.OPTIONS;
+import static dev.piecewise.checker.Fixtures.alice;
 import static dev.piecewise.checker.Fixtures.between;
+import static dev.piecewise.checker.Fixtures.bob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.checker.Fixtures.Greeter;
 import dev.piecewise.checker.Fixtures.Idle;
+import dev.piecewise.checker.rules.StepRules;
+import dev.piecewise.checker.rules.Transition;
 import dev.piecewise.checker.search.CheckRunner;
 import dev.piecewise.checker.search.GoalTraces;
 import dev.piecewise.checker.search.TimeSlicedRunner;
@@ -20,11 +26,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** A partial sample may miss a goal that is rare, but not one that an edit has put out of reach. */
 class GoalTracesTest {
   private static final Search ENDLESS = Search.deep(Bounds.standard(), 1L << 50, 20);
+  private static final int SLOWLY = 400;
   private static final int RARELY = Integer.MAX_VALUE;
 
   @TempDir Path goals;
 
-  static final class Till extends Idle {
+  static class Till extends Idle {
     final int ways;
     boolean paid;
     boolean refunded;
@@ -39,8 +46,11 @@ class GoalTracesTest {
       if (List.of(context.choose(ways), context.choose(ways)).equals(List.of(2, 2))) {
         refunded = true;
         context.mark("a refund");
+        onRefund(context);
       }
     }
+
+    void onRefund(Context context) {}
   }
 
   private static Check till(int ways) {
@@ -48,7 +58,7 @@ class GoalTracesTest {
   }
 
   private List<TimeSlicedRunner.Item> itemsOf(Check check) {
-    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, true, goals));
+    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, true, List.of(goals)));
   }
 
   private void reachAllGoalsOf(Check check) {
@@ -60,11 +70,16 @@ class GoalTracesTest {
     return gate(itemsOf(check));
   }
 
-  /** On a busy machine the time may be up before the first run, which shows nothing. */
   private static Result gate(List<TimeSlicedRunner.Item> items) {
+    return gate(items, (_, _) -> Duration.ZERO);
+  }
+
+  /** On a busy machine the time may be up before the first run, which shows nothing. */
+  private static Result gate(
+      List<TimeSlicedRunner.Item> items, TimeSlicedRunner.Overtime overtime) {
     for (Duration time = Duration.ofMillis(500); ; time = time.multipliedBy(2)) {
       var runner = new TimeSlicedRunner(items, 2, time, false, () -> {});
-      runner.allowPartialSamples();
+      runner.allowPartialSamples(overtime);
       Result result = runner.run(_ -> {}).getFirst();
       if (result.schedules() > 0) {
         return result;
@@ -80,7 +95,7 @@ class GoalTracesTest {
   private void assertLost(Check check) {
     Result result = gate(check);
     assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(result.summary()).contains("no longer reaches a refund");
+    assertThat(result.summary()).contains("no run is known to reach a refund");
   }
 
   @Test
@@ -133,10 +148,11 @@ class GoalTracesTest {
   @Test
   void aGoalMayBeReachedInAnotherWay() {
     reachAllGoalsOf(till(3).reaches("a refund", GoalTracesTest::hasRefunded));
+    reachAllGoalsOf(till(3).reaches("a rare goal", GoalTracesTest::hasRefunded));
     assertPartial(
-        till(2)
+        till(RARELY)
             .reaches("a refund", view -> view.inFlight() > 0)
-            .reachesMark("the moon")
+            .reaches("a rare goal", GoalTracesTest::hasRefunded)
             .search(ENDLESS));
   }
 
@@ -160,7 +176,7 @@ class GoalTracesTest {
     reachAllGoalsOf(withNamesakes(3));
     assertPartial(withNamesakes(RARELY).search(ENDLESS));
     assertThat(gate(withNamesakes(2).search(ENDLESS)).summary())
-        .contains("no longer reaches a refund (2), a refund (3)");
+        .contains("no run is known to reach a refund (2), a refund (3)");
   }
 
   private static Check withNamesakes(int ways) {
@@ -173,10 +189,39 @@ class GoalTracesTest {
   @Test
   void aPartialSampleLeavesTheRunsMissing() {
     Check reachable = till(3).reachesMark("a refund");
-    assertPartial(till(RARELY).reachesMark("a refund").search(ENDLESS));
+    assertLost(till(RARELY).reachesMark("a refund").search(ENDLESS));
     assertThat(GoalTraces.areMissing(reachable, goals)).isTrue();
     reachAllGoalsOf(reachable);
     assertThat(GoalTraces.areMissing(reachable, goals)).isFalse();
+  }
+
+  @Test
+  void aGoalThatNoRunHasEverReachedIsNoPassEvenAfterOvertime() {
+    Check check = till(2).reachesMark("a refund").search(ENDLESS);
+    assertLost(check);
+    Result result = gate(itemsOf(check), (_, _) -> Duration.ofMillis(500));
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.summary()).contains("no run is known to reach a refund");
+  }
+
+  /** A refund takes the search some seconds, and so longer than its time. */
+  private static Check slowToRefund() {
+    return till(SLOWLY).reachesMark("a refund").search(ENDLESS);
+  }
+
+  @Test
+  void aRareGoalIsFoundInOvertimeAndThenNeedsNone() {
+    Result result = gate(itemsOf(slowToRefund()), (_, _) -> Duration.ofDays(1));
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.SAMPLED);
+    assertThat(gate(slowToRefund()).verdict()).isEqualTo(Verdict.SAMPLED);
+  }
+
+  @Test
+  void aViolationInOvertimeIsReported() {
+    Check broken = slowToRefund().invariant("solvent", view -> !hasRefunded(view));
+    var item = new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals));
+    Result result = gate(List.of(item), (_, _) -> Duration.ofDays(1));
+    assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
   }
 
   private static int refunds;
@@ -203,7 +248,7 @@ class GoalTracesTest {
             .faults(crashes)
             .invariant("solvent", view -> view.crashes() == 0 || !hasRefunded(view))
             .search(ENDLESS.from("the start", _ -> true, Search.deep(once, 1, 5), 1));
-    Result result = gate(List.of(new TimeSlicedRunner.Item(calm, OPTIONS, false, goals)));
+    Result result = gate(List.of(new TimeSlicedRunner.Item(calm, OPTIONS, false, List.of(goals))));
     assertThat(result.violation()).as(result.report()).isEmpty();
   }
 
@@ -216,7 +261,52 @@ class GoalTracesTest {
             .invariant("solvent", view -> !hasRefunded(view))
             .search(ENDLESS);
     // Without a second JVM, for which a busy machine might leave no time.
-    Result result = gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, goals)));
+    Result result =
+        gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals))));
     assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
+  }
+
+  static final class TellingTill extends Till {
+    TellingTill() {
+      super(RARELY);
+    }
+
+    @Override
+    void onRefund(Context context) {
+      context.send(ALICE.at(0), "refunded");
+    }
+  }
+
+  static final class NoRefunds implements StepRules {
+    @Override
+    public void check(Transition step) {
+      step.require(step.sent(String.class).isEmpty(), "no refunds");
+    }
+  }
+
+  @Test
+  void aKeptRunIsHeldToTheStepRules() {
+    Piece ruled = bob(TellingTill::new).obeying(NoRefunds::new);
+    assertThat(violationOnKeptRun(till(3).of(alice(() -> new Greeter("pay")).and(ruled))))
+        .isEqualTo(Violation.Kind.RULE);
+  }
+
+  @Test
+  void aKeptRunIsHeldToTheModel() {
+    Check refinement =
+        till(3)
+            .of(bob(TellingTill::new))
+            .refines(Piece.model("no refunds").bind(_ -> new Idle(), BOB).start(BOB.at(1)))
+            .within(alice(() -> new Greeter("pay")));
+    assertThat(violationOnKeptRun(refinement)).isEqualTo(Violation.Kind.REFINEMENT);
+  }
+
+  private Violation.Kind violationOnKeptRun(Check check) {
+    reachAllGoalsOf(till(3).reachesMark("a refund"));
+    Check broken = check.reachesMark("a refund").search(ENDLESS);
+    Result result =
+        gate(List.of(new TimeSlicedRunner.Item(broken, OPTIONS, false, List.of(goals))));
+    assertThat(result.violation()).as(result.report()).isPresent();
+    return result.violation().orElseThrow().kind();
   }
 }

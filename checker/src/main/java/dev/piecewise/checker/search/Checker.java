@@ -55,10 +55,13 @@ public final class Checker {
 
   Policy policy = Policy.PLAIN;
 
-  /** Where the runs to goals are kept from one search to the next, or null. */
-  Path goalsFolder;
+  /** As in {@link TimeSlicedRunner.Item}. */
+  List<Path> goalFolders = List.of();
 
-  /** Null without that folder. */
+  /** Null unless the search is only for some goals. */
+  GoalSearch goalSearch;
+
+  /** Null without a folder. */
   private GoalTraces goalTraces;
 
   private final Check check;
@@ -130,7 +133,10 @@ public final class Checker {
         return confirmed;
       }
     }
-    return new Checker(check, options, share, onViolation).run();
+    var again = new Checker(check, options, share, onViolation);
+    again.goalFolders = goalFolders;
+    again.goalSearch = goalSearch;
+    return again.run();
   }
 
   /** The sample of a check that another's violation has stopped is worth no wait. */
@@ -212,19 +218,25 @@ public final class Checker {
     try (var workerPool = new WorkerPool(options)) {
       checkSession = new CheckSession(check, options, workerPool, resourceLimits);
       checkSession.aims = policy.aims();
-      if (goalsFolder != null) {
+      if (!goalFolders.isEmpty()) {
         checkSession.coverage.keepRunsToGoals();
-        goalTraces = new GoalTraces(checkSession, goalsFolder);
+        goalTraces = new GoalTraces(checkSession, goalFolders);
+      }
+      if (goalSearch != null) {
+        resourceLimits.endWhen(() -> goalSearch.isOver(checkSession.coverage));
       }
       if (isOnAgenda()) {
         share.favourWhile(this::isBehind);
-        share.urgeWhile(() -> checkSession.schedules.sum() == 0 || !lostGoals().isEmpty());
+        share.urgeWhile(() -> checkSession.schedules.sum() == 0 || !unreachedGoals().isEmpty());
       }
       Verdict verdict =
           workerPool.supervise(
               this::search, this::reportProgress, checkSession.resourceLimits::isTimeUp);
       if (verdict != Verdict.EXHAUSTED) {
         checkSession.requireAllExplained();
+      }
+      if (goalSearch != null) {
+        return afterGoalSearch(!resourceLimits.isTimeUp());
       }
       List<String> missing = checkSession.coverage.missing();
       return missing.isEmpty() ? result(verdict, null, null) : unreached(missing);
@@ -235,7 +247,9 @@ public final class Checker {
         return unfinished(searchInconclusive.getMessage());
       }
       summarize(searchInconclusive.getMessage());
-      if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
+      if (searchInconclusive.isForWantOfResources() && goalSearch != null) {
+        return afterGoalSearch(false);
+      } else if (searchInconclusive.isForWantOfResources() && mayBePartial()) {
         return partial(List.of("the search as it is declared"));
       }
       checkSession.resourceLimits.liftTimeLimit();
@@ -260,7 +274,11 @@ public final class Checker {
   /** One that has made as many runs as it would without a clock has not merely lacked time. */
   private boolean mayBePartial() {
     long runs = checkSession.schedules.sum();
-    return policy.allowsPartial() && !isCalledOff() && runs > 0 && runs < mostRuns(check.search());
+    return policy.allowsPartial()
+        && goalTraces != null
+        && !isCalledOff()
+        && runs > 0
+        && runs < mostRuns(check.search());
   }
 
   private static double mostRuns(Search search) {
@@ -272,24 +290,21 @@ public final class Checker {
     };
   }
 
-  private List<String> lostGoals() {
-    return goalTraces == null ? List.of() : goalTraces.lost();
+  /** The goals of a partial sample that no run is known to reach. Until one is, it is no pass. */
+  List<String> unreachedGoals() {
+    return goalTraces == null ? List.of() : goalTraces.unreached();
   }
 
   private Result partial(List<String> missing) {
-    if (goalTraces != null) {
-      goalTraces.replay();
-    }
-    List<String> lost = lostGoals();
-    if (!lost.isEmpty()) {
-      covered.add(
-          "no longer reaches "
-              + String.join(", ", lost)
-              + ", neither by the run that did nor by a new one. Check it without --time");
-      return result(Verdict.INCONCLUSIVE, null, null);
-    }
+    goalTraces.replay();
     covered.add(Result.PARTIAL + String.join(", ", missing));
     return result(Verdict.SAMPLED, null, null);
+  }
+
+  private Result afterGoalSearch(boolean ranToItsEnd) {
+    Optional<String> failure = goalSearch.failure(checkSession.coverage, ranToItsEnd);
+    failure.ifPresent(covered::add);
+    return result(failure.isEmpty() ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
   }
 
   private boolean isOnAgenda() {

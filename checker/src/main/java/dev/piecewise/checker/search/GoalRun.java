@@ -5,6 +5,7 @@ import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search;
 import dev.piecewise.checker.module.ImmutableLists;
+import dev.piecewise.checker.refine.MatchCache;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Goals;
@@ -41,11 +42,11 @@ final class GoalRun {
   /** A run in which a stage has used another's budget may reach a goal, but blames nobody. */
   private boolean borrowed;
 
-  private GoalRun(CheckSession checkSession, String goal) {
+  private GoalRun(CheckSession checkSession, String goal, World world) {
     this.checkSession = checkSession;
     this.goal = new Goals(checkSession.check).named(goal);
     check = checkSession.check;
-    world = checkSession.worldWithoutModel();
+    this.world = world;
     world.testInvariantsEvery(Integer.MAX_VALUE);
     stages = stagesOf(check.search());
     goalsOfStages = ConfirmedViolation.goalsOfStages(check.search());
@@ -58,8 +59,9 @@ final class GoalRun {
    * @throws Counterexample if it leads to a violation within the check's bounds
    */
   static boolean reaches(CheckSession checkSession, String goal, Trace trace) {
+    var matchCache = new MatchCache();
     for (LooseReplay replay : LooseReplay.allOf(trace)) {
-      var run = new GoalRun(checkSession, goal);
+      var run = new GoalRun(checkSession, goal, checkSession.newWorld(false, matchCache));
       run.follow(replay);
       if (run.reached) {
         return true;
@@ -82,7 +84,7 @@ final class GoalRun {
 
   /** Takes the steps to a goal, or to the state in which an exhaustive search came upon a mark. */
   static Optional<Trace> traceOf(CheckSession checkSession, String goal, List<Step> steps) {
-    var run = new GoalRun(checkSession, goal);
+    var run = new GoalRun(checkSession, goal, checkSession.worldWithoutModel());
     var entries = new ArrayList<Trace.Entry>();
     steps.forEach(step -> entries.add(run.takeAndName(step)));
     if (!run.reached) {

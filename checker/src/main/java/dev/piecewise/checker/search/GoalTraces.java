@@ -41,23 +41,25 @@ public final class GoalTraces {
   private final Coverage coverage;
   private final StaticState staticState;
   private final ResourceLimits resourceLimits;
-  private final Path folder;
+
+  /** It reads all of these, and writes to the first. */
+  private final List<Path> folders;
 
   /** The runs of this search that have been put into words. */
   private final Map<String, Optional<Trace>> fresh = new HashMap<>();
 
-  /** The goals whose kept runs no longer reach them. Null until those have been tried. */
-  private volatile List<String> broken;
+  /** The goals that no kept run reaches. Null until those have been tried. */
+  private volatile List<String> withoutRun;
 
-  GoalTraces(CheckSession search, Path folderOfAll) {
-    check = search.check.withoutStepRules();
+  GoalTraces(CheckSession search, List<Path> foldersOfAll) {
+    check = search.check;
     options = search.options;
     coverage = search.coverage;
     staticState = search.workerPool.staticState;
     resourceLimits =
         new ResourceLimits(
             options.time(options.time() == null ? null : options.time().plus(GRACE)));
-    folder = folderOfAll.resolve(fileNameOf(check.name()));
+    folders = foldersOfAll.stream().map(all -> all.resolve(fileNameOf(check.name()))).toList();
   }
 
   /**
@@ -66,28 +68,28 @@ public final class GoalTraces {
    * @throws Counterexample if one of them now ends in a violation
    */
   void replay() {
-    if (broken == null) {
+    if (withoutRun == null) {
       List<String> goals = new Goals(check).names();
-      broken =
+      withoutRun =
           goals.stream()
-              .filter(goal -> !coverage.hasEverReached(goal) && Files.exists(fileOf(goal)))
-              .filter(goal -> !isReachedByKeptRun(goal))
+              .filter(goal -> !coverage.hasEverReached(goal))
+              .filter(goal -> folders.stream().noneMatch(folder -> hasRunTo(goal, folder)))
               .toList();
     }
   }
 
-  private boolean isReachedByKeptRun(String goal) {
+  private boolean hasRunTo(String goal, Path folder) {
     try {
-      Trace trace = TraceFile.read(fileOf(goal));
-      return supervised(session -> GoalRun.reaches(session, goal, trace), false);
+      Trace trace = TraceFile.read(folder.resolve(fileNameOf(goal)));
+      return supervised(check, session -> GoalRun.reaches(session, goal, trace), false);
     } catch (DamagedTrace _) {
       return false;
     }
   }
 
-  /** The goals that an earlier search reached, and neither its run nor this search. Thread-safe. */
-  List<String> lost() {
-    List<String> tried = broken;
+  /** After {@link #replay}, the goals that no kept run reaches, nor this search. Thread-safe. */
+  List<String> unreached() {
+    List<String> tried = withoutRun;
     return tried == null
         ? List.of()
         : tried.stream().filter(goal -> !coverage.hasEverReached(goal)).toList();
@@ -102,7 +104,10 @@ public final class GoalTraces {
 
   private Optional<Trace> traceOf(String goal, List<Step> steps) {
     try {
-      return supervised(session -> GoalRun.traceOf(session, goal, steps), Optional.empty());
+      return supervised(
+          check.withoutStepRules(),
+          session -> GoalRun.traceOf(session, goal, steps),
+          Optional.empty());
     } catch (Counterexample _) {
       return Optional.empty();
     }
@@ -111,10 +116,11 @@ public final class GoalTraces {
   /** Replaces the kept runs of the goals that this search has reached. */
   void keep() throws IOException {
     prepare();
+    Path folder = folders.getFirst();
     for (String goal : new Goals(check).names()) {
       Optional<Trace> run = fresh.getOrDefault(goal, Optional.empty());
       if (run.isPresent()) {
-        TraceFile.replace(fileOf(goal), run.get());
+        TraceFile.replace(folder.resolve(fileNameOf(goal)), run.get());
       } else if (coverage.hasEverReached(goal)) {
         Files.writeString(Files.createDirectories(folder).resolve(fileNameOf(goal) + NO_RUN), "");
       }
@@ -134,20 +140,23 @@ public final class GoalTraces {
                             || Files.exists(folder.resolve(name + NO_RUN)));
   }
 
-  private <T> T supervised(Function<CheckSession, T> run, T ifItFails) {
+  /** The files of a folder that hold runs to a check's goals. */
+  public static List<Path> filesOf(Check check, Path folderOfAll) {
+    Path folder = folderOfAll.resolve(fileNameOf(check.name()));
+    List<String> goals = new Goals(check).names();
+    return goals.stream().map(it -> folder.resolve(fileNameOf(it))).filter(Files::exists).toList();
+  }
+
+  private <T> T supervised(Check followed, Function<CheckSession, T> run, T ifItFails) {
     if (resourceLimits.isTimeUp()) {
       return ifItFails;
     }
     try (var workerPool = new WorkerPool(options, staticState)) {
-      var session = new CheckSession(check, options, workerPool, resourceLimits);
+      var session = new CheckSession(followed, options, workerPool, resourceLimits);
       return workerPool.supervise(() -> run.apply(session));
     } catch (ViolationFound | SearchInconclusive _) {
       return ifItFails;
     }
-  }
-
-  private Path fileOf(String goal) {
-    return folder.resolve(fileNameOf(goal));
   }
 
   private static String fileNameOf(String name) {

@@ -10,12 +10,15 @@ import dev.piecewise.checker.step.CpuScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -38,13 +41,22 @@ public final class TimeSlicedRunner {
   /**
    * A check, and how to run it. Its threads, time and memory are those of the whole agenda.
    *
-   * @param goals null, or the folder that keeps a run to each goal for later searches
+   * @param goals folders with runs to goals. The first keeps those of this search for later ones
    */
-  public record Item(Check check, Options options, boolean reported, Path goals) {
+  public record Item(Check check, Options options, boolean reported, List<Path> goals) {
     /** One whose result is reported, and so must be confirmed in a second JVM. */
     public Item(Check check, Options options) {
-      this(check, options, true, null);
+      this(check, options, true, List.of());
     }
+  }
+
+  /** Says how long partial samples may go on to seek the goals that no run is known to reach. */
+  public interface Overtime {
+    /**
+     * @param results those of all checks, as they stand if the goals are found
+     * @param seeking the names of the checks that have such goals
+     */
+    Duration grant(List<Result> results, List<String> seeking);
   }
 
   private final List<Item> items;
@@ -59,6 +71,12 @@ public final class TimeSlicedRunner {
   private Probes probes;
 
   private Checker.Policy policy = Checker.Policy.PLAIN;
+
+  /** Null unless samples may be partial. */
+  private Overtime overtime;
+
+  /** The partial samples that have no verdict yet, and the goals that they lack. */
+  private final IdentityHashMap<Item, List<String>> unreached = new IdentityHashMap<>();
 
   /**
    * Starts the clock.
@@ -87,8 +105,12 @@ public final class TimeSlicedRunner {
     probes = installed;
   }
 
-  /** Lets a check that the clock ends before its goals be a sample, which says so. */
-  public void allowPartialSamples() {
+  /**
+   * Lets a check that the clock ends before its goals be a sample, which says so. It passes only if
+   * each of those is reached by a kept run, or in overtime.
+   */
+  public void allowPartialSamples(Overtime granted) {
+    overtime = granted;
     policy = new Checker.Policy(true, policy.aims());
   }
 
@@ -113,10 +135,35 @@ public final class TimeSlicedRunner {
       }
     }
     try {
-      return results.stream().map(CompletableFuture::join).toList();
+      List<Result> inTime = results.stream().map(CompletableFuture::join).toList();
+      return unreached.isEmpty() ? inTime : afterOvertime(inTime, listener);
     } catch (CompletionException wrapper) {
       throw wrapper.getCause() instanceof RuntimeException cause ? cause : wrapper;
     }
+  }
+
+  private List<Result> afterOvertime(List<Result> inTime, Consumer<Result> listener) {
+    List<Item> seeking = items.stream().filter(unreached::containsKey).toList();
+    Duration most = overtime.grant(inTime, seeking.stream().map(it -> it.check.name()).toList());
+    Iterator<Result> sought = most.isPositive() ? seek(seeking, most).iterator() : null;
+    var results = new ArrayList<>(inTime);
+    for (int index = 0; index < items.size(); index++) {
+      List<String> goals = unreached.get(items.get(index));
+      if (goals != null) {
+        Result sample = inTime.get(index);
+        Result late = sought == null ? sample.doubted(GoalSearch.unknown(goals)) : sought.next();
+        results.set(index, late.verdict().passed() ? sample : late);
+        listener.accept(results.get(index));
+      }
+    }
+    return results;
+  }
+
+  private List<Result> seek(List<Item> seeking, Duration most) {
+    long endNanos = System.nanoTime() + most.toNanos();
+    BooleanSupplier isTimeUp = () -> System.nanoTime() - endNanos > 0 || cpuScheduler.isStopped();
+    return CheckRunner.run(
+        seeking, threads, _ -> {}, it -> new GoalSearch(unreached.get(it), isTimeUp), onViolation);
   }
 
   private CpuScheduler.Share shareOf(Item item) {
@@ -168,10 +215,14 @@ public final class TimeSlicedRunner {
     try {
       var checker = new Checker(item.check, own, share, onViolation);
       checker.policy = policy;
-      checker.goalsFolder = item.goals;
+      checker.goalFolders = item.goals;
       Result result = item.reported ? checker.run() : checker.runUnconfirmed();
       synchronized (this) {
-        listener.accept(result);
+        if (result.isPartial() && !checker.unreachedGoals().isEmpty()) {
+          unreached.put(item, checker.unreachedGoals());
+        } else {
+          listener.accept(result);
+        }
       }
       return result;
     } catch (RuntimeException | Error failure) {

@@ -88,6 +88,10 @@ public final class Coverage {
     return Map.copyOf(runsToGoals);
   }
 
+  public boolean hasRunTo(String goal) {
+    return runsToGoals.containsKey(goal);
+  }
+
   public boolean hasEverReached(String goal) {
     return everReached.contains(goal);
   }

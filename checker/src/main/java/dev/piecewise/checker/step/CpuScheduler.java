@@ -38,6 +38,10 @@ public final class CpuScheduler {
     stopped = true;
   }
 
+  public boolean isStopped() {
+    return stopped;
+  }
+
   /** One search's claim on the cores. */
   public final class Share {
     private final double weight;

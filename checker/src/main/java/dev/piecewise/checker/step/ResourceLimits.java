@@ -2,6 +2,7 @@ package dev.piecewise.checker.step;
 
 import dev.piecewise.checker.Options;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** The time and memory that a search may use. */
 public final class ResourceLimits {
@@ -12,6 +13,7 @@ public final class ResourceLimits {
 
   private final long startNanos = System.nanoTime();
   private volatile Duration time;
+  private volatile BooleanSupplier ended = () -> false;
 
   /** Null if the search has its threads to itself. */
   private volatile CpuScheduler.Share share;
@@ -35,7 +37,14 @@ public final class ResourceLimits {
 
   public boolean isTimeUp() {
     Duration limit = time;
-    return (limit != null && System.nanoTime() - startNanos > limit.toNanos()) || isCalledOff();
+    return (limit != null && System.nanoTime() - startNanos > limit.toNanos())
+        || isCalledOff()
+        || ended.getAsBoolean();
+  }
+
+  /** Ends the time early. Unlike a time limit, that does not change which runs are made. */
+  public void endWhen(BooleanSupplier condition) {
+    ended = condition;
   }
 
   public boolean isPastHalfTime() {
@@ -74,5 +83,6 @@ public final class ResourceLimits {
   public void liftTimeLimit() {
     time = null;
     share = null;
+    ended = () -> false;
   }
 }

@@ -51,6 +51,7 @@ record Trial(
     arguments.addAll(List.of("--time", search.time.toMillis() + "ms", "--seed", "" + seed));
     arguments.addAll(List.of("--threads", "" + search.threads, "--traces", folder.toString()));
     arguments.addAll(List.of("--verdicts", folder.resolve("verdicts").toString()));
+    arguments.addAll(List.of("--overtime", "0s")); // What is found late is not found in the time.
     arguments.addAll(search.selection);
     Path output = folder.resolve("output");
     run(planted, arguments, output);

@@ -17,6 +17,7 @@ import dev.piecewise.checker.aim.Probes;
 import dev.piecewise.checker.cache.ClassPath;
 import dev.piecewise.checker.cache.SearchEffort;
 import dev.piecewise.checker.drift.OverApproximation;
+import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.plan.AssumeGuaranteeRules;
 import dev.piecewise.checker.search.CheckRunner;
 import dev.piecewise.checker.search.GoalTraces;
@@ -63,6 +64,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   /** With a larger share of partial samples, the time was too short for a verdict on all checks. */
   private static final double MOST_PARTIAL = 1 / 3.0;
 
+  /** How many times its own time the gate may go on to seek goals, unless it is told. */
+  private static final int USUAL_OVERTIME = 10;
+
   @Parameters(
       paramLabel = "NAME",
       description = "A check, a plan, or the first part of checks' names.")
@@ -80,6 +84,26 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
           "The time for all checks together, such as 60s. They take turns until it is up, or one is"
               + " violated. Without it each check runs as declared.")
   private Duration time;
+
+  @Option(
+      names = "--overtime",
+      description =
+          "With --time and no names: how much longer to seek goals that no run is known to reach,"
+              + " before the verdict is inconclusive. Default: ten times --time.")
+  private Duration overtime;
+
+  /**
+   * Spares the gate of a fresh checkout its overtime. It is off since it writes a file that is
+   * meant to be committed. Turn it on when that gate has begun to need overtime. See
+   * journal/bug-314-partial-gate.md.
+   */
+  @Option(
+      names = "--save-goal-runs",
+      description =
+          "After a pass of all checks, write a run to each goal into "
+              + GoalRunArchive.NAME
+              + ", for the gate.")
+  private boolean saveGoalRuns;
 
   /**
    * Shows every check that fails, and not just the first; that gain was not measured. It is off so
@@ -196,6 +220,9 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
   public Integer call() throws IOException {
     if (threads < 1) {
       throw new Exit(Exit.BAD_INPUT, "--threads must be at least 1.");
+    }
+    if (saveGoalRuns && (!names.isEmpty() || whole || list || slack)) {
+      throw new Exit(Exit.BAD_INPUT, "--save-goal-runs needs a run of all checks.");
     }
     try {
       installProbes();
@@ -337,11 +364,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     int code =
         results.stream().anyMatch(result -> result.verdict() == Verdict.VIOLATED)
             ? Exit.FAILED
-            : sound.isPresent()
-                    && shortfallOf(results).isEmpty()
-                    && results.stream().allMatch(result -> result.verdict().passed())
-                ? Exit.HELD
-                : Exit.INCONCLUSIVE;
+            : sound.isPresent() && allHeld(results) ? Exit.HELD : Exit.INCONCLUSIVE;
     String verdict = code == Exit.HELD ? "pass" : code == Exit.FAILED ? "fail" : "inconclusive";
     document.put("verdict", verdict);
     ArrayNode checks = document.putArray("checks");
@@ -358,6 +381,12 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       verified.forEach(argument -> detail("\n" + argument));
     }
     reportReach(selected, results, cachedVerdicts, code);
+    if (saveGoalRuns && code == Exit.HELD) {
+      try (var archive = GoalRunArchive.open(_ -> {})) {
+        int saved = archive.save(running, goalsFolder());
+        say("\nSaved the runs to " + saved + " goals in " + GoalRunArchive.NAME + ".");
+      }
+    }
     if (code != Exit.FAILED && !partial.isEmpty()) {
       say(
           "\nPartial, since the time ended before all their goals were reached: "
@@ -411,6 +440,11 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     }
   }
 
+  private boolean allHeld(List<Result> results) {
+    return shortfallOf(results).isEmpty()
+        && results.stream().allMatch(result -> result.verdict().passed());
+  }
+
   /** Why some results are too partial for a pass, or to be remembered. */
   private Optional<String> shortfallOf(List<Result> results) {
     List<String> partial = partialAmong(results);
@@ -431,7 +465,8 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     return gate != null && !gate.probes().all().isEmpty();
   }
 
-  private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts) {
+  private List<Result> recallOrRun(List<Catalogue.Entry> selected, CachedVerdicts cachedVerdicts)
+      throws IOException {
     var results = new HashMap<String, Result>();
     var unknown = new ArrayList<Catalogue.Entry>();
     for (Catalogue.Entry entry : selected) {
@@ -443,7 +478,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
           result -> results.put(entry.check().name(), result),
           () -> unknown.add(CachedVerdicts.observed(entry)));
     }
-    List<Result> fresh = runAll(unknown);
+    List<Result> fresh = runAll(unknown, List.copyOf(results.values()));
 
     fresh.forEach(result -> results.put(result.check().name(), result));
     List<Result> inOrder =
@@ -474,11 +509,14 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     return isGate() ? effort.inGate() : effort;
   }
 
-  private List<Result> runAll(List<Catalogue.Entry> selected) {
+  private List<Result> runAll(List<Catalogue.Entry> selected, List<Result> remembered)
+      throws IOException {
     List<Result> results;
-    try (ProgressDisplay progressDisplay = ProgressDisplay.onStandardError(selected.size())) {
+    try (var archive = GoalRunArchive.open(this::say);
+        ProgressDisplay progressDisplay = ProgressDisplay.onStandardError(selected.size())) {
+      List<Path> goals = archive.after(goalsFolder());
       List<TimeSlicedRunner.Item> items =
-          selected.stream().map(entry -> itemOf(entry, progressDisplay)).toList();
+          selected.stream().map(entry -> itemOf(entry, goals, progressDisplay)).toList();
       Consumer<Result> tell =
           result ->
               progressDisplay.finish(
@@ -492,7 +530,7 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
       if (time == null) {
         return CheckRunner.run(items, threads, tell);
       }
-      results = runnerOf(items).run(tell);
+      results = runnerOf(items, remembered, progressDisplay).run(tell);
     }
     noteCost();
     // Violations come last, where they are seen.
@@ -508,10 +546,15 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
         && !SearchInconclusive.raisesAlarm(result.summary());
   }
 
-  private TimeSlicedRunner runnerOf(List<TimeSlicedRunner.Item> items) {
+  private TimeSlicedRunner runnerOf(
+      List<TimeSlicedRunner.Item> items, List<Result> remembered, ProgressDisplay progressDisplay) {
     var runner = new TimeSlicedRunner(items, threads, timeLeft(), keepGoing, this::noteFind);
     if (isGate()) {
-      runner.allowPartialSamples();
+      runner.allowPartialSamples(
+          (results, seeking) -> {
+            progressDisplay.close();
+            return grantOvertime(ImmutableLists.concat(remembered, results), seeking);
+          });
     }
     if (isAimed()) {
       runner.aimAt(gate.probes());
@@ -521,13 +564,29 @@ public final class CheckCommand implements Callable<Integer>, CommandLines.WithE
     return runner;
   }
 
-  private TimeSlicedRunner.Item itemOf(Catalogue.Entry entry, ProgressDisplay progressDisplay) {
+  /** Only a gate that lacks nothing else for a pass is worth the wait. */
+  private Duration grantOvertime(List<Result> results, List<String> seeking) {
+    Duration most = overtime == null ? time.multipliedBy(USUAL_OVERTIME) : overtime;
+    if (!most.isPositive() || !allHeld(results)) {
+      return Duration.ZERO;
+    }
+    say(
+        "The time is up, but some checks have goals that no run is known to reach. They seek those"
+            + " for up to "
+            + most.toSeconds()
+            + " s more: "
+            + Gate.some(seeking));
+    return most;
+  }
+
+  private TimeSlicedRunner.Item itemOf(
+      Catalogue.Entry entry, List<Path> goals, ProgressDisplay progressDisplay) {
     Check check = entry.check();
     return new TimeSlicedRunner.Item(
         noStepRules ? check.withoutStepRules() : check,
         options().suite(entry.suite()).progress(line -> progressDisplay.update(check.name(), line)),
         true,
-        goalsFolder());
+        goals);
   }
 
   private Path goalsFolder() {

@@ -26,6 +26,8 @@ public class GateTest {
   /** No test waits for it, since all their searches are exhausted. */
   private static final String AGES = "5m";
 
+  private static final String ENDLESS = "Search.deep(Bounds.standard(), 1L << 50, 5)";
+
   @TempDir Path folder;
 
   private String source =
@@ -115,16 +117,42 @@ public class GateTest {
     assertThat(branches.get("taken") + " of " + branches.get("of")).isEqualTo("1 of 2");
   }
 
+  /** Adds a check with a machine of its own, which reaches a goal by one choice of three. */
+  private void addFarCheck() {
+    source =
+        source
+            .replace(
+                "static Check of(",
+                """
+                static class Far implements Machine<Object> {
+                  public void receive(Object message, Context context) {}
+                  public void start(Context context) {
+                    if (context.choose(3) == 2 & context.choose(3) == 2) context.mark("the moon");
+                  }
+                }
+                static Check of(\
+                """)
+            .replace(
+                "of(\"b\")",
+                """
+                of("b"), Check.named("far").reachesMark("the moon")
+                    .of(Piece.real("far").bind(_ -> new Far(), FACE).start(FACE.at(0)))\
+                """);
+  }
+
+  /** No search will reach that goal again, but a run that did so still does. */
+  private void makeTheMoonRare() {
+    source =
+        source
+            .replace("choose(3) == 2", "choose(1 << 30) == 2")
+            .replace("named(\"far\")", "named(\"far\").search(" + ENDLESS + ")");
+  }
+
   @Test
   void anEditThatOnlyPartialSamplesReachHasNotPassed() throws Exception {
+    addFarCheck();
     assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
-    source =
-        source.replace(
-            "of(\"b\")",
-            """
-            of("b"), of("far").search(Search.deep(Bounds.standard(), 1L << 50, 5))
-                .reaches("the moon", view -> view.crashes() > 0)\
-            """);
+    makeTheMoonRare();
     for (int run = 0; run < 2; run++) {
       JsonNode gate = check("12s");
       assertThat(texts(gate.at("/edit/reached_by"))).containsExactly("far");
@@ -146,20 +174,34 @@ public class GateTest {
             .replace("sum == 2", "sum == 3")
             .replace(
                 "of(\"far\")", "of(\"far\").search(Search.deep(Bounds.standard(), 1L << 50, 5))");
-    JsonNode gate = check("12s");
+    JsonNode gate = check("12s", "--overtime", "1s");
     assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
-    assertThat(gate.at("/checks/2/covered").asText()).contains("no longer reaches a refund");
+    assertThat(gate.at("/checks/2/covered").asText()).contains("no run is known to reach a refund");
+  }
+
+  @Test
+  void norHasItInAFreshCheckoutWhateverRunsWereCommitted() throws Exception {
+    addFarCheck();
+    assertThat(check(null, "--save-goal-runs").get("verdict").asText()).isEqualTo("pass");
+    makeTheMoonRare();
+    source = source.replace("== 2)", "== -1)");
+    JsonNode gate = check("12s", "--overtime", "1s", "--verdicts", "fresh");
+    assertThat(gate.get("verdict").asText()).isEqualTo("inconclusive");
+    assertThat(gate.at("/checks/2/covered").asText()).contains("no run is known to reach the moon");
+  }
+
+  @Test
+  void aDamagedArchiveOfRunsIsIgnored() throws Exception {
+    Files.writeString(folder.resolve(GoalRunArchive.NAME), "<<<<<<< HEAD");
+    assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
   }
 
   @Test
   void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
-    source =
-        source.replace(
-            "of(\"b\")",
-            """
-            of("b"), of("far").reachesMark("the moon")
-                .search(Search.deep(Bounds.standard(), 1L << 50, 5))\
-            """);
+    addFarCheck();
+    assertThat(check(null, "--save-goal-runs", "--verdicts", "other").get("verdict").asText())
+        .isEqualTo("pass");
+    makeTheMoonRare();
     JsonNode gate = check("12s");
     assertThat(gate.get("verdict").asText()).isEqualTo("pass");
     assertThat(gate.findValuesAsText("partial")).containsExactly("false", "false", "true");
