@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.ChangeReport;
@@ -118,7 +119,9 @@ final class ForcedRecovery {
     this.lost = lost;
     this.deadline = deadline;
     this.listener = listener;
-    losses = new Losses((node, step) -> call(node, step, AttemptEvidence.class), listener);
+    losses =
+        new Losses(
+            (node, step) -> call(node, step, AttemptEvidence.class), this::retract, listener);
   }
 
   void run() throws InterruptedException {
@@ -548,6 +551,12 @@ final class ForcedRecovery {
         .filter(noted -> noted.name() != name)
         .toList()
         .isEmpty();
+  }
+
+  private boolean retract(int node, int shard, AttemptId attemptId) {
+    List<?> step =
+        List.of("RETRACT", shard, attemptId.stamp(), attemptId.origin(), attemptId.number());
+    return call(node, step, AttemptEvidence.Retraction.class).done();
   }
 
   private boolean isDue(SurvivingReplicas replicas) {

@@ -30,7 +30,8 @@ import java.util.stream.Stream;
 /**
  * Works out what forcing will give up, from the replicas that the shards will go on with. A
  * transaction is given up if any shard shows it, and it has a part on a damaged shard that has
- * neither a vote on it nor has forgotten it. Nobody knows whether its client was answered.
+ * neither a vote on it nor has forgotten it. Nobody knows whether its client was answered. A vote
+ * in a {@link LogTail} does not count, unless another shard shows how the attempt has ended.
  */
 final class Losses {
   /** An empty shard has lost every transaction whose id is still kept, and they may be millions. */
@@ -48,6 +49,7 @@ final class Losses {
    * @param idHex the same in hexadecimal, since an id need not be text
    * @param slots at least one for each of its parts that is known
    * @param lostOn the shards that lack their parts
+   * @param inDoubtOn the shards that may apply their parts though it has aborted
    * @param keys for each shard that shows it, the keys there, unless that shard has forgotten them
    */
   record Transaction(
@@ -57,11 +59,16 @@ final class Losses {
       String idHex,
       List<Integer> slots,
       List<Integer> lostOn,
+      List<Integer> inDoubtOn,
       SortedMap<Integer, SortedSet<String>> keys) {
     String sentence() {
-      return "UNCERTAIN: aborted or left half applied, since shards %s have lost their parts: %s, %s. It began at %s, in slots %s."
+      return "UNCERTAIN: %s: %s, %s. It began at %s, in slots %s."
           .formatted(
-              lostOn,
+              lostOn.isEmpty()
+                  ? "aborted, whole or half applied, since the votes of shards %s may never have committed"
+                      .formatted(inDoubtOn)
+                  : "aborted or left half applied, since shards %s have lost their parts"
+                      .formatted(lostOn),
               id == null ? "no known id" : "id " + id,
               keys.entrySet().stream()
                   .map(
@@ -90,7 +97,8 @@ final class Losses {
               + "cannot know of lost writes that have left no vote or id on any surviving replica,"
               + " or of transactions whose keys a split has since put on different shards, "
               + UNLESS_IN_HISTORY
-              + ".");
+              + ". A write within this shard that only its survivor had logged takes effect whole,"
+              + " whatever its client was told.");
       if (votesForgottenBefore != null) {
         lines.add(
             start
@@ -121,8 +129,21 @@ final class Losses {
   /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
   private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {}
 
-  /** What a damaged shard will still have. */
-  private record Kept(long forgottenBelow, Set<CollectedRange> thinned, Set<AttemptId> votes) {
+  /** Has a shard's leader turn its yes into a no, and returns whether that is committed. */
+  interface Retractor {
+    boolean retract(int node, int shard, AttemptId attemptId);
+  }
+
+  /**
+   * What a damaged shard will still have.
+   *
+   * @param inDoubt see {@link LogTail#inDoubt}
+   */
+  private record Kept(
+      long forgottenBelow,
+      Set<CollectedRange> thinned,
+      Set<AttemptId> votes,
+      Set<AttemptId> inDoubt) {
     boolean has(Sign sign) {
       return sign.attempt().stamp() < forgottenBelow
           || votes.contains(sign.attempt())
@@ -131,12 +152,17 @@ final class Losses {
   }
 
   private final BiFunction<Integer, List<?>, AttemptEvidence> nodes;
+  private final Retractor retractor;
   private final ForcedRecovery.Listener listener;
   private final Set<Damaged> listed = new HashSet<>();
   private final Set<Record> told = new HashSet<>();
 
-  Losses(BiFunction<Integer, List<?>, AttemptEvidence> nodes, ForcedRecovery.Listener listener) {
+  Losses(
+      BiFunction<Integer, List<?>, AttemptEvidence> nodes,
+      Retractor retractor,
+      ForcedRecovery.Listener listener) {
     this.nodes = nodes;
+    this.retractor = retractor;
     this.listener = listener;
   }
 
@@ -153,7 +179,8 @@ final class Losses {
   }
 
   /**
-   * Tells the listener what it has not been told yet, for all damaged shards together.
+   * Tells the listener what it has not been told yet, for all damaged shards together. It tells
+   * nothing while a vote has yet to be retracted.
    *
    * @param unlisted is given the ids that the list has no room for, some at a time
    */
@@ -177,8 +204,11 @@ final class Losses {
                     AttemptEvidence.FROM_IDS,
                     thinned,
                     reader,
-                    _ -> {}));
+                    new LogTail()));
       }
+    }
+    if (!settleDoubts(search, groups)) {
+      return;
     }
     search.passOnUnlisted();
     search.found.keySet().removeAll(search.refused);
@@ -200,10 +230,50 @@ final class Losses {
     }
   }
 
+  /** Returns whether every yes that would make an aborted attempt commit has been retracted. */
+  private boolean settleDoubts(Search search, List<SurvivingReplicas> groups) {
+    boolean settled = true;
+    for (var doubt : search.doubts.entrySet()) {
+      AttemptId attemptId = doubt.getKey();
+      List<Shown> signs = doubt.getValue();
+      if (signs.stream().anyMatch(it -> it.sign().kind() == Kind.OUTCOME)) {
+        search.kept.values().forEach(it -> it.inDoubt().remove(attemptId));
+      } else {
+        for (ReplicaLog leader : leadersThatAborted(signs, groups)) {
+          settled &= retractor.retract(leader.node(), leader.group(), attemptId);
+          search.refused.add(attemptId);
+        }
+      }
+      signs.forEach(it -> search.weigh(it.shard(), it.sign()));
+    }
+    return settled;
+  }
+
+  /** After a split both sides have a vote, but only the owner of its slot is asked. */
+  private static List<ReplicaLog> leadersThatAborted(
+      List<Shown> signs, List<SurvivingReplicas> groups) {
+    return groups.stream()
+        .filter(shard -> signs.stream().anyMatch(it -> it.isAbortOn(shard)))
+        .flatMap(shard -> shard.logs().stream().filter(ReplicaLog::leading))
+        .toList();
+  }
+
+  private record Shown(int shard, Sign sign) {
+    boolean isAbortOn(SurvivingReplicas owner) {
+      return sign.kind() == Kind.ABORTED
+          && shard == owner.group().group()
+          && sign.slots().stream().anyMatch(owner.group().slots()::contains);
+    }
+  }
+
   /** Gathers the signs of the attempts that some damaged shard lacks. */
   private static final class Search {
     final SortedMap<AttemptId, Transaction> found = new TreeMap<>();
     final Set<AttemptId> refused = new HashSet<>();
+
+    /** The signs of the attempts in doubt, which are weighed once all are known. */
+    final Map<AttemptId, List<Shown>> doubts = new TreeMap<>();
+
     final Map<Damaged, Kept> kept;
     final Consumer<List<String>> unlisted;
     final Set<String> unlistedIds = new HashSet<>();
@@ -212,6 +282,7 @@ final class Losses {
     Search(Map<Damaged, Kept> kept, Consumer<List<String>> unlisted) {
       this.kept = kept;
       this.unlisted = unlisted;
+      kept.values().forEach(it -> it.inDoubt().forEach(id -> doubts.put(id, new ArrayList<>())));
     }
 
     void passOnUnlisted() {
@@ -220,6 +291,14 @@ final class Losses {
     }
 
     void take(int shard, Sign sign) {
+      if (doubts.containsKey(sign.attempt())) {
+        doubts.get(sign.attempt()).add(new Shown(shard, sign));
+      } else {
+        weigh(shard, sign);
+      }
+    }
+
+    void weigh(int shard, Sign sign) {
       AttemptId attemptId = sign.attempt();
       if (sign.kind() == Kind.NO) {
         if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && it.serving())) {
@@ -237,7 +316,13 @@ final class Losses {
               .sorted()
               .toList();
       Transaction before = found.get(attemptId);
-      if (lostOn.isEmpty()) {
+      List<Integer> inDoubtOn =
+          kept.keySet().stream()
+              .filter(it -> kept.get(it).inDoubt().contains(attemptId))
+              .map(Damaged::shard)
+              .sorted()
+              .toList();
+      if (lostOn.isEmpty() && inDoubtOn.isEmpty()) {
         return;
       } else if (before == null && found.size() == MOST_LISTED) {
         tooMany = true;
@@ -262,6 +347,7 @@ final class Losses {
               namedBefore ? before.idHex() : sign.idHex(),
               slots,
               before == null ? lostOn : union(before.lostOn(), lostOn),
+              inDoubtOn,
               keys));
     }
 
@@ -273,7 +359,7 @@ final class Losses {
 
   private Kept keptBy(Damaged shard) {
     var votes = new HashSet<AttemptId>();
-    var unconfirmed = new HashSet<AttemptId>();
+    var tail = new LogTail();
     Consumer<Sign> reader =
         sign -> {
           // A shard that serves may have refused an attempt since it lost its yes.
@@ -293,11 +379,10 @@ final class Losses {
                         AttemptEvidence.FROM_VOTES,
                         thinned,
                         reader,
-                        unconfirmed::add))
+                        tail))
             .orElse(0L);
-    // A decline holds keys too.
-    votes.removeAll(unconfirmed);
-    return new Kept(forgottenBelow, thinned, votes);
+    votes.removeAll(tail.refused());
+    return new Kept(forgottenBelow, thinned, votes, tail.inDoubt());
   }
 
   /**
@@ -312,7 +397,7 @@ final class Losses {
       String firstRow,
       Set<CollectedRange> thinned,
       Consumer<Sign> reader,
-      Consumer<AttemptId> unconfirmedNo) {
+      LogTail tail) {
     long forgottenBelow = 0;
     // The log goes first, since a serving shard moves its commands to the table.
     for (boolean log : List.of(true, false)) {
@@ -324,13 +409,11 @@ final class Losses {
                 log
                     ? List.of("LOG", source.shard(), leastStamp, next, source.upTo())
                     : List.of("ROWS", source.shard(), leastStamp, next));
-        for (Sign sign : page.signs()) {
-          if (sign.kind() == Kind.NO && log && source.mayBeOverruled()) {
-            unconfirmedNo.accept(sign.attempt());
-          } else {
-            reader.accept(sign);
-          }
+        boolean isTail = log && source.mayBeOverruled();
+        if (isTail) {
+          tail.add(page);
         }
+        page.signs().stream().filter(it -> !isTail || it.kind() != Kind.NO).forEach(reader);
         forgottenBelow = Math.max(forgottenBelow, page.forgottenBelow());
         thinned.addAll(page.thinned());
         next = page.next();

@@ -52,6 +52,14 @@ final class CommitHistory {
     }
   }
 
+  /** A yes alone does not show how its attempt has ended, and most attempts leave no history. */
+  void addAbort(PendingRequest aborted) {
+    if (isOn) {
+      writePipeline.put(
+          RowKeys.abortRecord(aborted.attemptId), new ShardRow.AbortRecord(aborted.slots));
+    }
+  }
+
   /** Puts what has been added into the open write. */
   void store() {
     store(dated);

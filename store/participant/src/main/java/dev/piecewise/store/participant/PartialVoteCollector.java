@@ -203,6 +203,7 @@ final class PartialVoteCollector {
     return switch (vote) {
       case ShardRow.VoteRecord(_, var slots, _) -> mayHaveDeleted(attemptId, slots);
       case ShardRow.AbridgedVote(var slots, _) -> mayHaveDeleted(attemptId, slots);
+      case ShardRow.AbortRecord(var slots) -> mayHaveDeleted(attemptId, slots);
       default -> false;
     };
   }

@@ -4,6 +4,7 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Ref;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.PeerShard;
+import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.store.Wait;
@@ -167,6 +168,18 @@ final class PrepareHandler {
       tell(attemptId, challenge.slot(), challenge.slots(), challenge.asker(), context);
     }
     rowCache.leave(challenge);
+  }
+
+  /** The only change that a vote ever has. See {@link Reconciliation.RetractVote}. */
+  void retract(RowTask.Retraction retraction, Context context) {
+    AttemptId attemptId = retraction.attempt();
+    if (voteRow(attemptId).vote().orElse(null) instanceof Vote.Yes) {
+      context.mark("retracted a yes");
+      preparedTransactions.decide(attemptId, false, context);
+      cast(attemptId, Vote.Refused.CONFLICT);
+      writePipeline.flush(context);
+    }
+    rowCache.leave(retraction);
   }
 
   /** An attempt that is decided has no more use for a vote. */

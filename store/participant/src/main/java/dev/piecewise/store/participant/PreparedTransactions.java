@@ -288,9 +288,12 @@ final class PreparedTransactions {
         && !expansionThrottle.admitDecided(holder.pendingRequest.expansionBytes(), context)) {
       throttled.add(attemptId);
       deferredVoteReplies.disclose(holder.pendingRequest, context);
-    } else {
-      apply(attemptId, commit, context);
+      return;
     }
+    if (holder != null && !commit && holder.votedYes) {
+      writePipeline.commitHistory().addAbort(holder.pendingRequest);
+    }
+    apply(attemptId, commit, context);
   }
 
   /** Commits those that have waited for room, as far as there is some now. */

@@ -63,8 +63,10 @@ final class ReconciliationHandler {
       case Reconciliation.FindOutcome find -> search(find, context);
       case Reconciliation.ForceDecision decision -> preparedTransactions.force(decision, context);
       case Reconciliation.MarkGuess guess -> uncertainOutcomes.add(guess);
-      case Reconciliation.MarkUncertain _, Reconciliation.KeepHistory _ ->
-          throw new BrokenPromise("the replica takes this order");
+      case Reconciliation.MarkUncertain _,
+          Reconciliation.KeepHistory _,
+          Reconciliation.RetractVote _ ->
+          throw new BrokenPromise("this order is taken before it comes here");
     }
   }
 

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * s name           Watermarks, Generation, LastLoss, ChangeLogHead, and the progress of upkeep
  * t deadline first CommittedParts (a child inherits those of its slots)
  * u seat           Undecided
- * v stamp attempt  Cast or Abridged
+ * v stamp attempt  Cast or Abridged, and with the suffix a, its AbortRecord
  * x row            Changed
  * </pre>
  */
@@ -244,8 +244,16 @@ public final class RowKeys {
     return Bytes.wrap(ByteBuffer.allocate(1 + Integer.BYTES).put(UNDECIDED).putInt(seat).array());
   }
 
-  static int seatIn(Bytes row) {
+  public static boolean isUndecided(Bytes row) {
+    return row.at(0) == UNDECIDED;
+  }
+
+  public static int seatIn(Bytes row) {
     return ByteBuffer.wrap(row.unwrap()).getInt(1);
+  }
+
+  static Bytes abortRecord(AttemptId attemptId) {
+    return vote(attemptId).concat(Bytes.of("a"));
   }
 
   public static Bytes vote(AttemptId attemptId) {

@@ -8,7 +8,12 @@ import java.util.Optional;
 
 /** Work that needs some rows in the {@link RowCache} before it can run. */
 sealed interface RowTask
-    permits PendingRequest, RowTask.Challenge, RowTask.Recovery, RowTask.Expiry, RowTask.Marking {
+    permits PendingRequest,
+        RowTask.Challenge,
+        RowTask.Recovery,
+        RowTask.Expiry,
+        RowTask.Marking,
+        RowTask.Retraction {
   List<Bytes> rows();
 
   /** Is shown each of its rows as it enters the cache. */
@@ -56,4 +61,12 @@ sealed interface RowTask
 
   /** An operator has listed these ids as uncertain. */
   record Marking(List<Bytes> rows) implements RowTask {}
+
+  /** An operator has found that this attempt aborted. */
+  record Retraction(AttemptId attempt) implements RowTask {
+    @Override
+    public List<Bytes> rows() {
+      return List.of(RowKeys.vote(attempt));
+    }
+  }
 }

@@ -441,8 +441,11 @@ final class ShardLeader {
     if (!shardAdmission.hasRoomToResolve()) {
       return;
     }
-    reconciliationHandler.take(order, context);
-
+    if (order instanceof Reconciliation.RetractVote(var attemptId)) {
+      start(new RowTask.Retraction(attemptId), context);
+    } else {
+      reconciliationHandler.take(order, context);
+    }
     moveOn(context);
   }
 
@@ -635,6 +638,7 @@ final class ShardLeader {
         writePipeline.keepReadsBehind();
       }
       case RowTask.Marking marking -> uncertainOutcomes.mark(marking, context);
+      case RowTask.Retraction retraction -> prepareHandler.retract(retraction, context);
       case RowTask.Recovery attempt -> {
         preparedTransactions.recover(attempt, context);
         recovery.onAttemptRecovered();

@@ -139,6 +139,18 @@ public sealed interface ShardRow extends Table.Sized {
   }
 
   /**
+   * Beside a yes, and for as long: the attempt has aborted. Only a forced recovery reads it.
+   *
+   * @param slots those of all the attempt's parts
+   */
+  record AbortRecord(List<Integer> slots) implements ShardRow {
+    @Override
+    public int approximateBytes() {
+      return overheadWith(slots);
+    }
+  }
+
+  /**
    * An attempt that holds keys here until it is decided. A new leader rebuilds its locks from
    * these.
    *

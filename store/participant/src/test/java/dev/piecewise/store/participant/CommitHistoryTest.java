@@ -126,6 +126,34 @@ class CommitHistoryTest {
     assertThat(idsOn(0)).isEqualTo(committed.subList(1, 3));
   }
 
+  /** B429. */
+  @Test
+  void anAbortedYesIsOnRecordUntilItsVoteIsForgotten() {
+    send(ID, add(A), add(B));
+    send(Bytes.of("{a}declined"), new Op.Add(A, -9, 0), add(F));
+    runFor(1);
+
+    assertThat(abortsOn(0)).hasSize(1);
+    assertThat(abortsOn(1)).isEmpty();
+    runFor(60);
+    assertThat(abortsOn(0)).isEmpty();
+  }
+
+  @Test
+  void noAbortIsOnRecordUntilTheVersionAllowsIt() {
+    store = new SimulatedStore(2, Map.of(), SETTINGS.keepingHistory(false));
+    send(ID, new Op.Add(A, -9, 0), add(B));
+    runFor(1);
+
+    assertThat(abortsOn(0)).isEmpty();
+  }
+
+  private List<Object> abortsOn(int shard) {
+    return store.tables.get(shard).rows.values().stream()
+        .filter(ShardRow.AbortRecord.class::isInstance)
+        .toList();
+  }
+
   private void changeFirstLeader() {
     store.tables.getFirst().beginNextReign(store.simulation.contextOf(Table.REPLICA.at(0, "0")));
   }

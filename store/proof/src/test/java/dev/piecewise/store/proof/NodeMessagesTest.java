@@ -52,6 +52,7 @@ class NodeMessagesTest {
           Table.Torn.class,
           Reconciliation.NoteLoss.class,
           Reconciliation.Poll.class,
+          Reconciliation.RetractVote.class,
           ReplicaLifecycle.HistoryDiverged.class,
           DirectoryProtocol.NodesLost.class,
           DirectoryProtocol.OpenDirectory.class,

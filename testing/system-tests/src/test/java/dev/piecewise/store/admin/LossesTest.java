@@ -11,11 +11,13 @@ import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.replication.RecoveryHistory;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Seat;
 import dev.piecewise.store.server.node.AttemptEvidence.Sign;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,6 +33,10 @@ class LossesTest {
   private final List<Transaction> atRisk = new ArrayList<>();
   private final List<Unknown> unknown = new ArrayList<>();
   private final List<String> unlisted = new ArrayList<>();
+  private final List<List<Number>> retracted = new ArrayList<>();
+
+  /** What follows a sign in a log. */
+  private final IdentityHashMap<Sign, List<Seat>> seats = new IdentityHashMap<>();
 
   @Test
   void whatTwoDamagedShardsAwaitOfEachOtherIsListed() {
@@ -81,6 +87,43 @@ class LossesTest {
     list();
 
     assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1), List.of(2));
+  }
+
+  /** B429. Attempt 5 has committed, 6 has aborted, and of 7 no shard that serves shows either. */
+  @Test
+  void aYesThatMayNotHaveCommittedIsSettledByTheOthersOrListed() {
+    for (long stamp = 5; stamp <= 7; stamp++) {
+      List<Integer> slots = stamp == 7 ? List.of(0, 10, 20) : List.of(0, 10);
+      show(1, stamp, Kind.YES, slots);
+      show(1, stamp, Kind.KEYS, slots, "x");
+      show(0, stamp, Kind.YES, slots);
+    }
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+    show(0, 6, Kind.ABORTED, List.of(0, 10));
+    show(2, 7, Kind.ABORTED, List.of(0, 10, 20));
+
+    list();
+
+    assertThat(retracted).containsOnly(List.of(0, 6L));
+    assertThat(atRisk)
+        .extracting(Transaction::lostOn, Transaction::inDoubtOn, Transaction::slots)
+        .containsExactly(tuple(List.of(), List.of(1), List.of(0, 10, 20)));
+  }
+
+  /** After a restart, much of a log is beyond the table. */
+  @Test
+  void aYesThatTheSameLogHasDecidedIsKept() {
+    for (long stamp = 5; stamp <= 7; stamp++) {
+      show(0, stamp, Kind.YES, List.of(0, 10));
+      show(1, stamp, Kind.KEYS, List.of(0, 10), "x" + stamp);
+      var taken = new Seat(stamp == 5 ? 1 : 0, new AttemptId(stamp, 0, 0));
+      seats.put(
+          signs.get(1).getLast(), stamp == 5 ? List.of(taken, new Seat(1, null)) : List.of(taken));
+    }
+
+    list();
+
+    assertThat(atRisk).extracting(it -> it.keys().get(1).first()).containsExactly("x7");
   }
 
   @Test
@@ -142,6 +185,7 @@ class LossesTest {
     var losses =
         new Losses(
             (_, step) -> page(step),
+            (_, shard, attempt) -> retracted.add(List.of(shard, attempt.stamp())),
             new ForcedRecovery.Listener() {
               @Override
               public void forcing(ForcedRecovery.Forced group) {}
@@ -175,12 +219,17 @@ class LossesTest {
             : Integer.MAX_VALUE;
     return index < signs.get(shard).size()
         ? new AttemptEvidence(
-            Integer.toString(index + 2), 0, List.of(), List.of(signs.get(shard).get(index)))
+            Integer.toString(index + 2),
+            0,
+            List.of(),
+            List.of(signs.get(shard).get(index)),
+            seats.get(signs.get(shard).get(index)))
         : new AttemptEvidence(
             null,
             forgottenBelow[shard],
             thinned.getOrDefault(shard, List.of()),
-            step.getFirst().equals("LOG") ? List.of() : rows.getOrDefault(shard, List.of()));
+            step.getFirst().equals("LOG") ? List.of() : rows.getOrDefault(shard, List.of()),
+            List.of());
   }
 
   private static SurvivingReplicas survivor(int shard) {

@@ -2,7 +2,9 @@ package dev.piecewise.store.admin;
 
 import static dev.piecewise.store.admin.PlacementTest.insist;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Bytes;
@@ -11,6 +13,7 @@ import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.contracts.ops.Slots;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Sign;
 import dev.piecewise.store.server.node.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -119,6 +122,75 @@ class UncertainOutcomeTest {
     }
   }
 
+  /** B429. Shard 1's leader coordinates, and its successor refuses what it has logged. */
+  @Test
+  void aYesThatNeverCommittedAppliesNothing() throws Exception {
+    assumeTrue(Firewall.isAvailable(), "needs nftables");
+    try (var cluster = TestCluster.start(dir, 6, 2, "--no-balance", "--repair-after=3600");
+        Client client = cluster.connect(0)) {
+      cluster.run("move", 0, "--to", "0,1,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,5").succeeds();
+      cluster.awaitErasures();
+      Firewall firewall = cluster.firewall();
+      List<String> keys;
+      int leader;
+      int round = 0;
+      do {
+        assertThat(++round).as("tries to reach the leader before it steps down").isLessThan(6);
+        firewall.heal();
+        cluster.awaitHealthy();
+        leader = cluster.status().shards().get(1).leader();
+        keys = List.of("{a}" + round, "{b}" + round, "{a}set" + round, "{b}set" + round);
+      } while (!logsWhileCutOff(cluster, firewall, leader, keys));
+      cluster.kill(leader);
+      List<Integer> lost = followersOf(leader);
+      // Until they have a new term, they would take what its kernel still has to send.
+      try (Client other = cluster.connect(lost.getFirst())) {
+        assertThat(insist(other, "TXN", "{a}id", "ADD", "{a}n", "1")).isEqualTo(COMMITTED);
+      }
+      firewall.heal();
+      // The read waits until shard 0 has aborted both.
+      var nothing = new Reply.Sequence(List.of(new Reply.Nil(), new Reply.Nil()));
+      assertThat(insist(client, "MGET", keys.get(1), keys.get(3))).isEqualTo(nothing);
+      lost.forEach(cluster::kill);
+      cluster.start(leader);
+
+      cluster
+          .run("recover", "--lost", lost.getFirst() + "," + lost.getLast(), "--accept-data-loss")
+          .succeeds();
+
+      assertThat(insist(client, "MGET", keys.get(0), keys.get(2))).isEqualTo(nothing);
+      assertThat(insist(client, "TXN.STATUS", keys.getFirst())).isNotEqualTo(COMMITTED);
+    }
+  }
+
+  private static List<Integer> followersOf(int leader) {
+    return Stream.of(3, 4, 5).filter(it -> it != leader).toList();
+  }
+
+  /** Returns whether it still led when a TXN and an MSET came, so that it has voted on both. */
+  private static boolean logsWhileCutOff(
+      TestCluster cluster, Firewall firewall, int leader, List<String> keys)
+      throws IOException, InterruptedException {
+    try (Client payer = cluster.connect(leader);
+        Client setter = cluster.connect(leader)) {
+      assertThat(insist(payer, "TXN", "warm" + keys, "ADD", "a", "1", "ADD", "b", "1"))
+          .isEqualTo(COMMITTED);
+      assertThat(insist(setter, "MSET", "a", "1", "b", "1")).isEqualTo(new Reply.Status("OK"));
+      firewall.cutOff(followersOf(leader));
+      payer.send(List.of("TXN", keys.get(0), "ADD", keys.get(0), "-30", "ADD", keys.get(1), "30"));
+      setter.send(List.of("MSET", keys.get(2), "1", keys.get(3), "1"));
+      for (int look = 0; look < 50; look++) {
+        Stream<Sign> logged = Stream.concat(signsOf(cluster, 0, 0), signsOf(cluster, leader, 1));
+        if (logged.flatMap(sign -> sign.keys().stream()).toList().containsAll(keys)) {
+          return true;
+        }
+        Thread.sleep(100);
+      }
+      return false;
+    }
+  }
+
   /** A log is trimmed only as it grows, so this keeps writing a key of the shard. */
   private static void awaitNoVotes(TestCluster cluster, int shard, String key) {
     cluster.await(
@@ -136,19 +208,21 @@ class UncertainOutcomeTest {
 
   /** What {@code recover} would find in a replica. */
   private static List<Kind> signsIn(TestCluster cluster, int node, int shard) {
-    var kinds = new ArrayList<Kind>();
+    return signsOf(cluster, node, shard).map(Sign::kind).toList();
+  }
+
+  private static Stream<Sign> signsOf(TestCluster cluster, int node, int shard) {
+    var signs = new ArrayList<Sign>();
     try (Client operator = cluster.connectAsOperator(node)) {
       for (String step : List.of("LOG %d 0 1 2000", "ROWS %d 0 " + AttemptEvidence.FROM_IDS)) {
         Reply page =
             operator.call(List.of(("PIECEWISE RECOVER " + step.formatted(shard)).split(" ")));
-        Json.readReply(((Reply.Bulk) page).text(), AttemptEvidence.class)
-            .signs()
-            .forEach(sign -> kinds.add(sign.kind()));
+        signs.addAll(Json.readReply(((Reply.Bulk) page).text(), AttemptEvidence.class).signs());
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return kinds;
+    return signs.stream();
   }
 
   private static void assertHalvesStay(Client client) throws IOException {

@@ -60,6 +60,13 @@ public final class Reconciliation {
   public record ForceDecision(AttemptId attempt, boolean commit) implements Order {}
 
   /**
+   * Turns the shard's yes on an attempt that it has aborted into a no. A shard that is about to be
+   * forced has a yes that never committed, and would commit on hearing this one. It is not
+   * answered: the table shows when it is done.
+   */
+  public record RetractVote(AttemptId attempt) implements Order {}
+
+  /**
    * Marks the id of an {@link Orphan} as uncertain, before its outcome is guessed. Answered by
    * {@link GuessMarked}, once the mark is committed.
    */

@@ -11,14 +11,30 @@ import java.util.List;
  * @param forgottenBelow the attempts stamped below this have ended here and have no vote any more,
  *     as far as this page shows
  * @param thinned the later stamps among which some attempts have no vote any more, likewise
+ * @param seats in a log, the changes to the rows of undecided attempts, in order. Release 0.1.0
+ *     tells none
  */
 public record AttemptEvidence(
-    String next, long forgottenBelow, List<ShardRow.CollectedRange> thinned, List<Sign> signs) {
+    String next,
+    long forgottenBelow,
+    List<ShardRow.CollectedRange> thinned,
+    List<Sign> signs,
+    List<Seat> seats) {
   /** The key at which a reading of all that a table shows begins. */
   public static final String FROM_IDS = "66";
 
   /** The key at which a reading begins that leaves the ids out. */
   public static final String FROM_VOTES = "73";
+
+  public AttemptEvidence {
+    seats = seats == null ? List.of() : seats;
+  }
+
+  /** From here on the seat has this undecided attempt, or none if that is null. */
+  public record Seat(int number, AttemptId holder) {}
+
+  /** Whether a replica's table has no yes on an attempt any more. */
+  public record Retraction(boolean done) {}
 
   /** What a row says of its attempt. */
   public enum Kind {
@@ -29,7 +45,9 @@ public record AttemptEvidence(
     /** The attempt holds keys on the shard, or did. */
     KEYS,
     /** The attempt has committed, and the shard has its id or its history. */
-    OUTCOME
+    OUTCOME,
+    /** The shard has voted yes, and has then aborted the attempt. */
+    ABORTED
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.participant.ShardRow;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
+import dev.piecewise.store.server.node.AttemptEvidence.Seat;
 import dev.piecewise.store.server.node.AttemptEvidence.Sign;
 import dev.piecewise.store.table.TableBatch;
 import dev.piecewise.store.table.TableReplica;
@@ -41,6 +42,7 @@ final class AttemptEvidenceReader {
   private final long leastStamp;
   private final long began = System.nanoTime();
   private final List<Sign> signs = new ArrayList<>();
+  private final List<Seat> seats = new ArrayList<>();
   private final Set<ShardRow.CollectedRange> thinned = new LinkedHashSet<>();
   private long forgottenBelow;
 
@@ -84,6 +86,7 @@ final class AttemptEvidenceReader {
         if (change instanceof Disk.Put(Bytes key, Object value)) {
           read(key, value);
         }
+        noteSeat(change);
       }
     }
     return page(null);
@@ -95,6 +98,14 @@ final class AttemptEvidenceReader {
             Replica.class,
             (log, disk) -> log.commandAt(position, disk).map(it -> ((TableBatch) it).changes()))
         .join();
+  }
+
+  private void noteSeat(Disk.Change change) {
+    if (change instanceof Disk.Put(Bytes row, ShardRow.Prepared held)) {
+      seats.add(new Seat(RowKeys.seatIn(row), held.attempt()));
+    } else if (change instanceof Disk.Delete(Bytes row) && RowKeys.isUndecided(row)) {
+      seats.add(new Seat(RowKeys.seatIn(row), null));
+    }
   }
 
   private void read(Bytes row, Object value) {
@@ -111,6 +122,8 @@ final class AttemptEvidenceReader {
               List.of());
       case ShardRow.AbridgedVote(var slots, var id) ->
           note(RowKeys.attemptIn(row), Kind.YES, slots, id, List.of());
+      case ShardRow.AbortRecord(var slots) ->
+          note(RowKeys.attemptIn(row), Kind.ABORTED, slots, Optional.empty(), List.of());
       case ShardRow.Prepared(var attemptId, _, var slots, Subtransaction subtransaction, _) ->
           note(
               attemptId,
@@ -146,10 +159,11 @@ final class AttemptEvidenceReader {
   }
 
   private boolean hasRoom() {
-    return signs.size() < MOST_SIGNS && System.nanoTime() - began < LONGEST_PAGE.toNanos();
+    return signs.size() + seats.size() < MOST_SIGNS
+        && System.nanoTime() - began < LONGEST_PAGE.toNanos();
   }
 
   private AttemptEvidence page(String next) {
-    return new AttemptEvidence(next, forgottenBelow, List.copyOf(thinned), signs);
+    return new AttemptEvidence(next, forgottenBelow, List.copyOf(thinned), signs, seats);
   }
 }

@@ -7,10 +7,12 @@ import dev.piecewise.store.contracts.log.Log;
 import dev.piecewise.store.contracts.placement.ClusterMember;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.contracts.placement.Topology;
+import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.Reconciliation;
 import dev.piecewise.store.contracts.shard.Resharding;
 import dev.piecewise.store.contracts.shard.Shard;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.contracts.shard.Vote;
 import dev.piecewise.store.contracts.table.Table;
 import dev.piecewise.store.participant.Participant;
 import dev.piecewise.store.participant.RowKeys;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -36,15 +39,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the steps of {@code recover} on one node. LOG and ROWS are answered with {@link
- * AttemptEvidence}, UNCERTAIN with {@link MarkedIds}, and LOSS with the last that the shard's table
- * has. Each other is answered with its {@link RecoveryState}, and the machines ignore one that does
- * not fit their state.
+ * AttemptEvidence}, UNCERTAIN with {@link MarkedIds}, RETRACT with an {@link
+ * AttemptEvidence.Retraction}, and LOSS with the last that the shard's table has. Each other is
+ * answered with its {@link RecoveryState}, and the machines ignore one that does not fit their
+ * state.
  *
  * <pre>
  * PIECEWISE RECOVER WAITING
  * PIECEWISE RECOVER LOG shard stamp position last
  * PIECEWISE RECOVER ROWS shard stamp key
  * PIECEWISE RECOVER LOSS shard name
+ * PIECEWISE RECOVER RETRACT shard stamp origin number
  * PIECEWISE RECOVER UNCERTAIN shard id…
  * PIECEWISE RECOVER DISTRUST
  * PIECEWISE RECOVER OPEN
@@ -79,6 +84,13 @@ record RecoveryAdmin(Node node, Topology founding) {
       return readerFor(words).rows(Bytes.wrap(HexFormat.of().parseHex(words.get(3))));
     } else if (step.equals("LOSS") && words.size() == 3) {
       return noteLoss(Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)));
+    } else if (step.equals("RETRACT") && words.size() == 5) {
+      return retract(
+          Integer.parseInt(words.get(1)),
+          new AttemptId(
+              Long.parseLong(words.get(2)),
+              Long.parseLong(words.get(3)),
+              Long.parseLong(words.get(4))));
     } else if (step.equals("UNCERTAIN") && words.size() > 2) {
       return markUncertain(Integer.parseInt(words.get(1)), words.subList(2, words.size()));
     } else if (step.equals("DISTRUST")) {
@@ -112,8 +124,8 @@ record RecoveryAdmin(Node node, Topology founding) {
               Long.parseLong(words.get(2)), Long.parseLong(words.get(3)), order));
     } else {
       throw new IllegalArgumentException(
-          "RECOVER takes WAITING, LOG, ROWS, LOSS, UNCERTAIN, DISTRUST, OPEN, CHART, LOST, SPLIT,"
-              + " DIRECTORY, FORCE or SALVAGE");
+          "RECOVER takes WAITING, LOG, ROWS, LOSS, RETRACT, UNCERTAIN, DISTRUST, OPEN, CHART, LOST,"
+              + " SPLIT, DIRECTORY, FORCE or SALVAGE");
     }
     return state();
   }
@@ -165,7 +177,35 @@ record RecoveryAdmin(Node node, Topology founding) {
     return noted;
   }
 
+  private AttemptEvidence.Retraction retract(int shard, AttemptId attemptId) {
+    node.send(Reconciliation.at(node.id(), shard), new Reconciliation.RetractVote(attemptId));
+    return new AttemptEvidence.Retraction(isSoonTrue(() -> !hasYes(shard, attemptId)));
+  }
+
+  private boolean hasYes(int shard, AttemptId attemptId) {
+    return node.inspectDisk(
+            Table.REPLICA.at(node.id(), ReplicaGroup.nameOf(shard)),
+            TableReplica.class,
+            (_, disk) ->
+                switch (disk.get(RowKeys.vote(attemptId))) {
+                  case ShardRow.VoteRecord cast -> cast.vote() instanceof Vote.Yes;
+                  case ShardRow.AbridgedVote _ -> true;
+                  case null, default -> false;
+                })
+        .join();
+  }
+
   /** Gives the replica a moment to obey. If it takes longer, a later answer shows that it has. */
+  private static boolean isSoonTrue(BooleanSupplier condition) {
+    for (int look = 0; look < LOOKS; look++) {
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+    return false;
+  }
+
   private MarkedIds markUncertain(int shard, List<String> hexIds) {
     var address = Reconciliation.at(node.id(), shard);
     List<Bytes> ids = hexIds.stream().map(hex -> Bytes.wrap(HexFormat.of().parseHex(hex))).toList();
@@ -173,11 +213,7 @@ record RecoveryAdmin(Node node, Topology founding) {
     if (!unmarked.isEmpty()) {
       node.send(address, new Reconciliation.MarkUncertain(unmarked));
     }
-    for (int look = 0;
-        look < LOOKS && !holds(shard, it -> it.hasStoredListedIds() && !it.isMarking());
-        look++) {
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
-    }
+    isSoonTrue(() -> holds(shard, it -> it.hasStoredListedIds() && !it.isMarking()));
     return new MarkedIds(
         byMark(shard, ids).get(true).stream().map(MarkedIds::hexOf).toList(),
         holds(shard, Participant::hasStoredListedIds));
