@@ -28,6 +28,19 @@ After further fixes, in the same way:
 
 The medians are 7% more CPU and 6% more at the p99. The ranges overlap again, but five of the six pairs have more CPU in the new code, and none has less. Which fix costs that was not traced. The old code changes leaders too.
 
+With [the history of commits](bug-242-lost-list.md) too:
+
+| Commit | Committed a second | p50 | p99 | p99.9 | Longest | Worst hot account's p99 | CPU µs | Changes of leader | Seconds waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 305d4910 | 30,052 | 12.0 | 31.3 | 45 | 90 | 38 | 573 | 0 | 5 |
+| c8e0243c | 30,021 | 12.8 | 33.0 | 45 | 80 | 39 | 622 | 0 | 2 |
+| 305d4910 | 30,066 | 13.1 | 34.2 | 48 | 82 | 40 | 598 | 1 | 25 |
+| c8e0243c | 30,073 | 20.2 | 61.1 | 89 | 166 | 70 | 618 | 0 | 188 |
+| 305d4910 | 30,034 | 11.7 | 28.8 | 41 | 81 | 35 | 547 | 2 | 14 |
+| c8e0243c | 30,125 | 12.1 | 30.8 | 42 | 69 | 37 | 590 | 1 | 1 |
+
+The medians are 8% more CPU, 5% more at the p99, and 13% more bytes written (9,562 for a commit against 8,483). One run of the new code missed the limit of 50 ms. The host took 2.5 of its cores on average, against 0.2 at most in the others.
+
 Higher rates, and a single replica, were not timed.
 
 ## Availability, set-up and formats
