@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piecewise.cli.TestCluster;
 import dev.piecewise.machine.Bytes;
+import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.client.RetryingClient;
 import dev.piecewise.store.contracts.ops.Slots;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +124,54 @@ class DefaultSettingsTest {
       // Only the first can have been sent before the shard was found to be away.
       assertThat(read(cluster, away.subList(1, away.size()))).containsOnly(ABSENT);
     }
+  }
+
+  /** B487. It would send again whatever was under way on a connection that it closed. */
+  @Test
+  void anOutageOfTheOtherNodesMakesRedissonCloseNoConnection() throws Exception {
+    try (var cluster = TestCluster.start(dir, 3, 1);
+        var observer = cluster.connect(0)) {
+      var config = new Config();
+      config
+          .useSingleServer()
+          .setAddress("redis://127.0.0.1:" + cluster.port(0))
+          .setPingConnectionInterval(3_000);
+      List<String> others = clientIds(observer);
+      redissons.add(Redisson.create(config));
+      var connections = new ArrayList<>(clientIds(observer));
+      connections.removeAll(others);
+      assertThat(connections).hasSizeGreaterThan(20);
+
+      List.of(1, 2).forEach(cluster::pause);
+      // It looks at the reply to a keep-alive only when the next is due.
+      cluster.await("each has had two errors", _ -> errorsOf(observer) > 2 * connections.size());
+      List<String> afterwards = clientIds(observer);
+      List.of(1, 2).forEach(cluster::resume);
+
+      assertThat(afterwards).containsAll(connections);
+    }
+  }
+
+  private static List<String> clientIds(Client client) throws IOException {
+    return matches(client.call("CLIENT", "LIST"), "id=(\\d+) addr");
+  }
+
+  private static int errorsOf(Client client) {
+    try {
+      return matches(client.call("INFO"), "errorstat_(?:REFUSED|TRYAGAIN):count=(\\d+)").stream()
+          .mapToInt(Integer::parseInt)
+          .sum();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static List<String> matches(Reply reply, String pattern) {
+    return Pattern.compile(pattern)
+        .matcher(reply.toString())
+        .results()
+        .map(it -> it.group(1))
+        .toList();
   }
 
   /** K5. */

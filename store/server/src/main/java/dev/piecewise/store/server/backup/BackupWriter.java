@@ -20,8 +20,8 @@ public final class BackupWriter implements Closeable {
   /** The scratch folder. It also shows that what lies beside it was left by an earlier try. */
   static final String UNFINISHED = "unfinished-backup";
 
-  private static final Set<String> LEFTOVERS =
-      Set.of(UNFINISHED, BackupFolder.DATA, BackupFolder.MANIFEST + ".draft");
+  private static final String DRAFT = BackupFolder.MANIFEST + ".draft";
+  private static final Set<String> LEFTOVERS = Set.of(UNFINISHED, BackupFolder.DATA, DRAFT);
 
   private final Path folder;
   private final Path scratch;
@@ -75,6 +75,7 @@ public final class BackupWriter implements Closeable {
     try (lock) {
       if (Files.notExists(folder.resolve(BackupFolder.MANIFEST))) {
         DurableFiles.erase(folder.resolve(BackupFolder.DATA));
+        DurableFiles.erase(folder.resolve(DRAFT));
       }
       DurableFiles.erase(scratch);
     }

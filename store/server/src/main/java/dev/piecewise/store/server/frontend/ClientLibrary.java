@@ -22,6 +22,7 @@ final class ClientLibrary {
   private boolean hasShakenHands;
   private boolean isOpening = true;
   private boolean hasHadAPong;
+  private boolean isRedisson;
 
   /** It goes by the words, since the user may lack the right to these commands. */
   void note(List<Bytes> words, ParsedRequest request) {
@@ -31,12 +32,15 @@ final class ClientLibrary {
         || request instanceof ParsedRequest.Report)) {
       isOpening = false;
     } else if (words.size() == 4 && beginsWith(words, "CLIENT", "SETINFO", "LIB-NAME")) {
-      recognise(timeoutOf(words.getLast().utf8().toLowerCase(Locale.ROOT)));
+      String name = words.getLast().utf8().toLowerCase(Locale.ROOT);
+      recognise(timeoutOf(name));
+      isRedisson = name.startsWith("redisson");
       isOpening = false;
     } else if (isOpening && words.size() == 1 && beginsWith(words, "PING")) {
       // Redisson gives no name. One PING ends its handshake, and one starts its keep-alive.
       if (hasHadAPong) {
         recognise(Timeout.WHOLE_PIPELINE);
+        isRedisson = true;
       }
       hasHadAPong = request instanceof Call.Local;
     } else if (isOpening) {
@@ -73,5 +77,13 @@ final class ClientLibrary {
    */
   boolean mayResendUnseen() {
     return hasShakenHands;
+  }
+
+  /**
+   * Whether it closes a connection whose keep-alive PING got an error other than TRYAGAIN. It does
+   * so when the next is due, and then sends again whatever was under way.
+   */
+  boolean closesOnAFailedPing() {
+    return isRedisson;
   }
 }

@@ -39,8 +39,16 @@ enum Refusal {
     return call instanceof Call.Concurrent ? OF_A_TRANSACTION.to(library) : OF_A_READ;
   }
 
-  /** The same rule as {@link #to}, for the reply to a request that was not shed. */
+  /**
+   * The same rule as {@link #to}, for the reply to a request that was not shed. And a node that is
+   * not ready refuses a PING in the word for which the library keeps its connection.
+   */
   static RespReply inPlaceOf(RespReply reply, ParsedRequest request, ClientLibrary library) {
+    if (library.closesOnAFailedPing()
+        && request instanceof Call.Failing
+        && reply instanceof RespReply.Problem(String text)) {
+      return new RespReply.Problem(text.replaceFirst("^REFUSED ", "TRYAGAIN "));
+    }
     return reply.equals(ErrorReplies.TRY_AGAIN) && !onlyAsks(request)
         ? OF_A_TRANSACTION.to(library).problem()
         : reply;
