@@ -6,6 +6,7 @@ import static dev.piecewise.store.admin.ReplicaCondition.CUT_OFF;
 import static dev.piecewise.store.admin.ReplicaCondition.DISK_HUNG;
 import static dev.piecewise.store.admin.ReplicaCondition.DOWN;
 import static dev.piecewise.store.admin.ReplicaCondition.FENCED;
+import static dev.piecewise.store.admin.ReplicaCondition.FORMER_FOLDER;
 import static dev.piecewise.store.admin.ReplicaCondition.NO_LEASE;
 import static dev.piecewise.store.admin.ReplicaCondition.NO_LOG;
 import static dev.piecewise.store.admin.ReplicaCondition.OLD_DISK;
@@ -139,7 +140,7 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
 
   /** Whether most of so many members are on disks that time alone will not make count. */
   boolean needsOperator(int members) {
-    return 2 * among(causes, OLD_DISK, WAITING, SUPERSEDED).size() > members;
+    return 2 * among(causes, OLD_DISK, FORMER_FOLDER, WAITING, SUPERSEDED).size() > members;
   }
 
   /** While the directory is out, the nodes that answer may all have an old topology, or none. */
@@ -185,14 +186,15 @@ public record Diagnosis(Map<ReplicaCondition, List<Integer>> causes, String reas
               .formatted(name(causes.get(FENCED))));
     }
     // Every member together is a quorum, unless a commit may have been on the lost logs alone.
-    boolean logsLost = 2 * among(causes, NO_LOG, COPIED_LOG, OLD_DISK).size() > voters;
+    boolean logsLost =
+        2 * among(causes, NO_LOG, COPIED_LOG, OLD_DISK, FORMER_FOLDER).size() > voters;
     if (causes.containsKey(WAITING) && !logsLost) {
       return WITNESS_CURE;
-    } else if (logsLost && causes.containsKey(OLD_DISK)) {
+    } else if (logsLost && !among(causes, OLD_DISK, FORMER_FOLDER).isEmpty()) {
       return ("Start %s on the latest disk again. If that is gone, or the shard still waits, start"
               + " every other node and run `recover --accept-data-loss`, which names the slots"
               + " that have lost writes.")
-          .formatted(name(causes.get(OLD_DISK)));
+          .formatted(name(among(causes, OLD_DISK, FORMER_FOLDER)));
     } else if (logsLost && causes.containsKey(COPIED_LOG)) {
       return ("A copy may be out of date, and its original may still run. Start %s on the original"
               + " folder and address. Or make sure that no original ever runs again, start"

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.server.node.NodeReport;
 import dev.piecewise.store.server.node.NodeReport.Replica;
+import dev.piecewise.store.server.node.Places;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,7 @@ public enum ReplicaCondition {
   NOT_STARTED("running, but without this replica so far"),
   NO_LOG("without a log"),
   OLD_DISK("on a disk that has gone back"),
+  FORMER_FOLDER("back on a folder that another had replaced"),
   COPIED_LOG("on a copied folder, or at a new address"),
   OLD_LOG("on a log that lacks confirmed writes"),
   UNCORROBORATED("on a log that has not been shown to agree with those of the other shards"),
@@ -54,12 +56,15 @@ public enum ReplicaCondition {
     } else if (copy.isEmpty()) {
       return NOT_STARTED;
     }
+    Places places = copy.get().places();
+    boolean isFormer =
+        places != null && places.isFormer(node.id(), byNode.values().stream().map(Replica::places));
     return switch (copy.get().state()) {
       case NO_LOG -> NO_LOG;
       case COPIED_LOG -> node.hasOldDisk() ? OLD_DISK : COPIED_LOG;
       case OLD_LOG -> OLD_LOG;
-      case UNCORROBORATED -> node.disk().isStranded() ? WAITING : UNCORROBORATED;
-      case RESTARTED -> node.disk().isStranded() ? WAITING : RESTARTED;
+      case UNCORROBORATED -> unproven(node, isFormer, UNCORROBORATED);
+      case RESTARTED -> unproven(node, isFormer, RESTARTED);
       case COPYING -> COPYING;
       case LEARNER -> LEARNER;
       case CAUGHT_UP -> {
@@ -77,6 +82,14 @@ public enum ReplicaCondition {
             : leader.map(it -> beside(it, copy.get())).orElse(WELL);
       }
     };
+  }
+
+  private static ReplicaCondition unproven(
+      NodeReport node, boolean isFormer, ReplicaCondition otherwise) {
+    if (isFormer) {
+      return FORMER_FOLDER;
+    }
+    return node.disk().isStranded() ? WAITING : otherwise;
   }
 
   static ReplicaCondition beside(Replica leader, Replica replica) {

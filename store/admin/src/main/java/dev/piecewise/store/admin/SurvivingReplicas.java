@@ -177,6 +177,11 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
     return reach(log) < log.exactFrom();
   }
 
+  private boolean isOnAFormerFolder(ReplicaLog log) {
+    return log.places() != null
+        && log.places().isFormer(log.node(), logs.stream().map(ReplicaLog::places));
+  }
+
   private Optional<ReplicaLog> furthest() {
     if (hasLostItsTables() || logs.stream().noneMatch(ReplicaLog::whole)) {
       return logs.stream().max(Comparator.comparing(SurvivingReplicas::reach));
@@ -220,7 +225,12 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
     } else if (!missed
         && !hasLostItsTables()
         && isMajority(
-            log -> log.whole() && !isTorn(log) && !log.incomplete() && log.lastIndex() > 0)) {
+            log ->
+                log.whole()
+                    && !isTorn(log)
+                    && !log.incomplete()
+                    && !isOnAFormerFolder(log)
+                    && log.lastIndex() > 0)) {
       return ForcedRecovery.Loss.NONE_EXPECTED;
     }
     return best()

@@ -72,6 +72,7 @@ public final class Replica implements Machine<Object> {
         !client.isWhole(),
         restart != null,
         log.members(),
+        log.place(),
         log.lastMark().registrations(),
         log.history(),
         self.witness().origin(),

@@ -23,6 +23,7 @@ import java.util.Optional;
  * @param unchecked the slots of the shards with which its log has yet to be compared
  * @param fetching whether its client has yet to open, or is copying another's state
  * @param forcing whether a forced restart is under way
+ * @param place see {@link ReplicaIncarnation#place}
  * @param origin the last of its history that it holds others to
  * @param baseIndex the entries up to here are forgotten
  * @param forgotten the position at {@code baseIndex}
@@ -45,6 +46,7 @@ public record ReplicaStatus(
     boolean fetching,
     boolean forcing,
     Membership members,
+    long place,
     List<IncarnationRecord> registrations,
     RecoveryHistory history,
     Optional<RecoveryPoint> origin,

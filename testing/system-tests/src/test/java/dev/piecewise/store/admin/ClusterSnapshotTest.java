@@ -54,7 +54,8 @@ class ClusterSnapshotTest {
                   0,
                   0,
                   0,
-                  Map.of()));
+                  Map.of(),
+                  null));
       var report =
           new NodeReport(
               config.identity(),
@@ -107,7 +108,7 @@ class ClusterSnapshotTest {
   void aFencedProcessIsNamedThoughThereIsNoLeader() {
     var knowing =
         new NodeReport.Replica(
-            0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, 0, Map.of(0, 8L));
+            0, 2, false, State.CAUGHT_UP, false, 1, 0, 0, 0, 0, 0, Map.of(0, 8L), null);
     Status status =
         survey(
                 List.of(),
@@ -287,7 +288,7 @@ class ClusterSnapshotTest {
   }
 
   private static NodeReport.Replica replica(int shard, boolean serving, State state) {
-    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, 0, Map.of());
+    return new NodeReport.Replica(shard, 1, serving, state, true, 1, 0, 0, 0, 0, 0, Map.of(), null);
   }
 
   private static void answer(ServerSocket node, Object... replies) {

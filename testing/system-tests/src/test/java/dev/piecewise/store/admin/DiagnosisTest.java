@@ -98,7 +98,8 @@ class DiagnosisTest {
   @Test
   void aFollowerIsJudgedByWhereItsLeaderWasSecondsAgo() {
     var leader =
-        new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0, 0, 0, 0, Map.of());
+        new Replica(
+            0, 5, true, Replica.State.CAUGHT_UP, true, 900, 400, 0, 0, 0, 0, Map.of(), null);
 
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 400))).isEqualTo(WELL);
     assertThat(ReplicaCondition.beside(leader, follower(5, true, 399))).isEqualTo(BEHIND);
@@ -109,9 +110,11 @@ class DiagnosisTest {
   @Test
   void aProcessIsFencedAsSoonAsItsLeaderHasRegisteredAnother() {
     var leader =
-        new Replica(0, 5, true, Replica.State.CAUGHT_UP, true, 9, 0, 0, 0, 0, 0, Map.of(1, 8L));
+        new Replica(
+            0, 5, true, Replica.State.CAUGHT_UP, true, 9, 0, 0, 0, 0, 0, Map.of(1, 8L), null);
     var woken =
-        new Replica(0, 5, false, Replica.State.CAUGHT_UP, true, 2, 0, 0, 0, 0, 0, Map.of(1, 1L));
+        new Replica(
+            0, 5, false, Replica.State.CAUGHT_UP, true, 2, 0, 0, 0, 0, 0, Map.of(1, 1L), null);
 
     assertThat(woken.isFencedBy(leader, 1)).isTrue();
     assertThat(woken.isFencedBy(leader, 2)).isFalse();
@@ -119,7 +122,19 @@ class DiagnosisTest {
 
   private static Replica follower(long term, boolean knowsLeader, long applied) {
     return new Replica(
-        0, term, false, Replica.State.CAUGHT_UP, knowsLeader, applied, 0, 0, 0, 0, 0, Map.of());
+        0,
+        term,
+        false,
+        Replica.State.CAUGHT_UP,
+        knowsLeader,
+        applied,
+        0,
+        0,
+        0,
+        0,
+        0,
+        Map.of(),
+        null);
   }
 
   private static Diagnosis unavailable(ReplicaCondition a, ReplicaCondition b, ReplicaCondition c) {

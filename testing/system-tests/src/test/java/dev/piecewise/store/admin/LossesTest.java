@@ -259,6 +259,7 @@ class LossesTest {
                 null,
                 RecoveryHistory.NONE,
                 null,
-                List.of())));
+                List.of(),
+                null)));
   }
 }

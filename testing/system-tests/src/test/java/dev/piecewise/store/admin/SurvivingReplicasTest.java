@@ -84,7 +84,8 @@ class SurvivingReplicasTest {
         beforeCopy,
         RecoveryHistory.NONE,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   @Test
@@ -111,7 +112,8 @@ class SurvivingReplicasTest {
             null,
             RecoveryHistory.NONE,
             null,
-            List.of());
+            List.of(),
+            null);
     var table =
         new ReplicaLog(
             0,
@@ -134,7 +136,8 @@ class SurvivingReplicasTest {
             null,
             RecoveryHistory.NONE,
             null,
-            List.of());
+            List.of(),
+            null);
 
     assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
@@ -164,7 +167,8 @@ class SurvivingReplicasTest {
             null,
             RecoveryHistory.NONE,
             null,
-            List.of());
+            List.of(),
+            null);
 
     assertThat(
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
@@ -256,7 +260,8 @@ class SurvivingReplicasTest {
         null,
         RecoveryHistory.NONE,
         null,
-        List.of(shard));
+        List.of(shard),
+        null);
   }
 
   private static SurvivingReplicas survivors(ReplicaLog... logs) {
@@ -285,7 +290,8 @@ class SurvivingReplicasTest {
         null,
         new RecoveryHistory(List.of(recoveryPoint)),
         recoveryPoint,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Only node 0 has the latest entry, which names these members. */
@@ -318,6 +324,7 @@ class SurvivingReplicasTest {
         null,
         RecoveryHistory.NONE,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

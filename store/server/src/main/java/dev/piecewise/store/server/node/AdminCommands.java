@@ -309,7 +309,8 @@ final class AdminCommands implements AutoCloseable {
                         log.join().registrations().stream()
                             .collect(
                                 Collectors.toMap(
-                                    IncarnationRecord::node, IncarnationRecord::epoch)))))
+                                    IncarnationRecord::node, IncarnationRecord::epoch)),
+                        Places.of(log.join()))))
         .exceptionally(_ -> Optional.empty());
   }
 

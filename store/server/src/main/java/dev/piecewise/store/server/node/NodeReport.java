@@ -79,6 +79,7 @@ public record NodeReport(
    * @param permanentIds the outcomes of undated ids that it keeps, as the leader
    * @param keys how many have a value, as the leader counts them
    * @param epochs by node, the epoch of the process that its log has registered
+   * @param places null while it has a leader, or from release 0.1.0
    */
   public record Replica(
       int shard,
@@ -92,7 +93,8 @@ public record NodeReport(
       int orphaned,
       long permanentIds,
       long keys,
-      Map<Integer, Long> epochs) {
+      Map<Integer, Long> epochs,
+      Places places) {
     public enum State {
       /**
        * It has no log, or only part of one: its disk was lost or damaged, or the replica is new.

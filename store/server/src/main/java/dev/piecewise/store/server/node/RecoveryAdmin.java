@@ -370,6 +370,7 @@ record RecoveryAdmin(Node node, Topology founding) {
         table.beforeCopy(),
         log.history(),
         log.origin().orElse(null),
-        log.uncorroborated());
+        log.uncorroborated(),
+        Places.of(log));
   }
 }

@@ -67,6 +67,7 @@ public record RecoveryState(
    * @param origin the last of its history that has committed, or null
    * @param uncorroborated the shards that may have lost what its log depends on, or its own if that
    *     may have lost what others depend on
+   * @param places null while it has a leader, or from release 0.1.0
    */
   public record ReplicaLog(
       int group,
@@ -89,7 +90,8 @@ public record RecoveryState(
       Long beforeCopy,
       RecoveryHistory history,
       RecoveryPoint origin,
-      List<Integer> uncorroborated) {
+      List<Integer> uncorroborated,
+      Places places) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;

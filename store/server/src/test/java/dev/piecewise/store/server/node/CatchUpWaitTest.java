@@ -55,6 +55,7 @@ class CatchUpWaitTest {
         state == State.FETCHING,
         false,
         new Membership(List.of(0, 1, 2), List.of(), 0),
+        0,
         List.of(),
         RecoveryHistory.NONE,
         Optional.empty(),
