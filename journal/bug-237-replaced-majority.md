@@ -23,9 +23,20 @@ An independent test of that fix then showed [B339](bug-339-originals-take-the-sh
 **At version 1** hellos had neither that report nor the epoch of [B379](bug-379-a-start-gets-a-false-lease.md), since 305d4910 refuses a longer hello. But it ignores addresses under ids that it does not know, so both numbers now travel there, at any version. That costs up to 4 of the 24 addresses by which a copy is recognized. A node that still runs 305d4910 has no lease at all.
 To send the longer hello only once a peer has shown its release was rejected: messages would pass before the report. The test is the case marked B237 in `NodeGenerationTest`.
 
-**What cannot be fixed.** In each pair, the originals get the same bytes at the same times.
+**What is left.** Either side could give way, and each has a pair of runs that it cannot tell apart. In run B, every node loses the share and runs on without a pause. Snapshots of their disks from that moment are started at a site that has the share, and no node that has seen those starts reaches an original.
 
-- Every node loses the share and runs on without a pause, while clones that have the share serve elsewhere. Or only the share is out. To stop in the first, an outage of the share alone must stop every commit. The clones cannot wait instead: if their disks are from the moment that the share went, they see a power cut with a sound witness, which would then never heal unattended. The requirements rule out both costs. `originals-run-on-without-the-share.py` is expected to fail.
-- A machine's memory is copied, and both copies run. Or it is not copied. Both have the same start, so only a write to the share in each commit could choose one.
+| Side | Run A, in which it must serve | Why it sees the same in B | What stopping both would cost |
+|---|---|---|---|
+| The originals | Only the share goes out | The clones write only to the share and to each other | An outage of the share alone would stop every commit |
+| The clones | The power is cut at that moment, and returns | The disks and the witness have the same bytes, since the originals write nothing more to the share | No power cut would heal unattended |
+
+The requirements rule out both costs. A snapshot with three marks beyond the record does not pass, and the originals stop as soon as they read the witness or meet such a peer. `originals-run-on-without-the-share.py` is expected to fail.
+
+| What could be bought | Verdict |
+|---|---|
+| `running` also names the hardware, and a start on other hardware waits for `resume` | It would stop clones on machines whose firmware has another id, and not those in containers on one host, or with the id copied. Every restart of a failed virtual machine or pod elsewhere that needs an election from disks would wait for an operator. Not built: we have no such machines to test it on |
+| The originals need a second share to run on | The same pair returns when they lose both, and that outage then stops every commit. Not built |
+
+If a machine's memory is copied, and both copies run, each sees what it would if it had not been copied. Both have the same start, so only a write to the share in each commit could choose one.
 
 **Tests.** `LeaseTest.aMajorityThatHasBeenReplacedAnswersNothingEvenThroughAnotherNode`, the cases marked B237 in `RestartCheckTest`, `WitnessWriterTest` and `WitnessPollerTest`, and the check `placement.old-disks.stale-record`.

@@ -27,3 +27,20 @@ This also spares `recover` the wait of B371: the new witness has had every survi
 **Cost.** A small file, `witness-of-…`, in each data folder for each such recovery. 305d4910 ignores it.
 
 **Test.** `NewWitnessRecoveryTest.survivorsThatRestartBeforeTheirTopologyNamesItKeepTheirLogs`.
+
+## Before the generation begins
+
+**Found by** an independent test. The witness was lost. `recover --witness` and both survivors were killed before the generation had begun, and the survivors restarted. The second run said `UNKNOWN`, and that the latest writes may be lost. None was.
+
+**Cause.** Such a run has changed nothing. So this is a restart of all nodes without a witness, and nothing vouches for their disks.
+
+**Why it stays.** In run A, the survivors restart on their present disks. In run B they go on serving for a while, and then restart on snapshots from the moment at which they died in A. With the witness lost, nothing outside the disks has recorded the difference. In B writes are lost, so `recover` must say that they may be.
+It could be told by the operator, and `resume` is that word. `status` advises it there, and after it the second run says that nothing is lost.
+
+| Option | Verdict |
+|---|---|
+| Believe the marks that were put in the new witness for the pending generation | Survivors record nothing there until they enter it, so those marks are the same in A and B |
+| Record each mark there from the redirection on | It only moves the window, to before the redirection |
+| `recover` refuses such disks without a new flag | Every restore from backups without their witness would need that flag, which breaks the documented procedure. Not built |
+
+**Test.** `recover-dies-before-its-generation.py` is expected to fail. With `control` it runs `resume` first, and passes.

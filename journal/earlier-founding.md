@@ -43,8 +43,16 @@ A node that had joined was exempt at first, since its description may list only 
 
 ## What cannot be fixed
 
-The whole old machine comes back, or most nodes' old folders do, while no node of the second founding answers. In run A the first cluster stops, and starts again. In run B a second founding with another witness comes between.
-That founding began on empty folders, so it knew of no first witness, and changed nothing that the old nodes can read. To stop B, every restart of all nodes would need an operator, and a power cut would not heal unattended. `--witness none` is that choice.
+The whole old machine comes back, or most nodes' old folders do, while no node of the second founding answers.
+
+| | Run A, which must serve | Run B, which must not |
+|---|---|---|
+| First | The cluster stops, and its machines are saved | The same |
+| Then | Nothing, for a day | It is founded again on empty folders, with a witness on another share. That cluster confirms writes, and stops |
+| Last | The saved machines start | The same |
+
+The second founding's inputs do not name the first witness, so it cannot write there, and what it wrote on the machines has gone with their disks. So the old nodes read the same disks, the same witness and the same clock in both runs, and hear only each other.
+Nor can the second founding refuse: it sees what the first founding of any cluster sees. To stop B, every restart of all nodes would need an operator, and a power cut would not heal unattended. `--witness none` is that choice.
 
 Steps of set-up would narrow this, and none closes it:
 
@@ -52,7 +60,7 @@ Steps of set-up would narrow this, and none closes it:
 |---|---|
 | Each node's description or service file names the founding | It comes back with the machine |
 | A machine that remembers no founding always needs an operator's word, even with a majority | It would stop most folders on new machines, until the operator gives the id, which only those folders have. Every upgrade from d98a959a, cold restore and container without a lasting folder would need that step. Not built |
-| `--found` refuses while a witness in the same parent folder lists its address | It misses any other share, and a restore would have to erase the old witness before it is known to work. Not built |
+| `--found` refuses while a witness in the same parent folder lists its address | It would stop the script's scene, whose witnesses are side by side, and not run B. A restore by 305d4910's guide would be refused until the old witness is moved, and a drill would be told to move the live cluster's. Not built |
 | The second founding retires such a witness, or notes itself on the share | A drill with the same description, in a network of its own, would stop the live cluster's next restart |
 
 Erasing the first witness does close it, and only the operator knows where that is.
