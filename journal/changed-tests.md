@@ -1099,7 +1099,7 @@ Independent tests read the changed tests of each group. All were as strict or st
 
 ## Not yet reviewed
 
-The new check `lease.earlier-clone` failed in its first form, and was narrowed to a clone that is on record before the process starts. What it leaves out is the rest of B399.
+The new check `lease.earlier-clone` failed in its first form, and was narrowed to a clone that is on record before the process starts. It has its full form again, and the system is fixed. The case of `MissedStartsTest` that asserted the bug is replaced.
 
 `OrderlyCloseTest` demands a clean close of a short pipeline of redis-py only after 5 s of silence (B372). That is stricter for safety, and `-INDOUBT` comes more often. The review's own changes have had no second reader either.
 
