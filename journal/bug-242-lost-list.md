@@ -66,4 +66,5 @@ If `t` had an id on `a`'s shard, whatever runs it for the first time in the seco
 
 - For what was committed at version 1, no fix is possible.
 - A transaction without an id, or with a dated id past its retention, would need a record for ever. Every `MSET` of the same two keys would then grow the disk without limit. No resend is promised for these, and `UNKNOWN` names their slots. `recover-leaves-half-unlisted.py` shows it.
-- A restored cluster has no history from before ([B389](bug-389-a-restore-has-no-history.md)), and half a copy may lack it ([B388](bug-388-half-a-copy-has-half-a-transfer.md)).
+  A record for a limited time would only move the limit. With no outcome to name the other parts, each part would need the slots of all, which grows with the square of the width. Every run that follows a loss, also one that finds nothing new, ends by saying that its list may be incomplete.
+- A restored cluster keeps the ids of its backup on some shards only ([B389](bug-389-a-restore-has-no-history.md)).

@@ -47,8 +47,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** The same for a stopped cluster that is already in the folder. */
-  public static TestCluster resume(Path dir) {
-    return up(dir, LocalCluster.in(new ClusterFolder(dir)).ids().size());
+  public static TestCluster resume(Path dir, String... flags) {
+    return up(dir, LocalCluster.in(new ClusterFolder(dir)).ids().size(), (Object[]) flags);
   }
 
   private static TestCluster up(Path dir, int nodes, Object... flags) {

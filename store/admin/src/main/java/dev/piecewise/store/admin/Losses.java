@@ -3,6 +3,7 @@ package dev.piecewise.store.admin;
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.server.node.AttemptEvidence;
 import dev.piecewise.store.server.node.AttemptEvidence.Kind;
@@ -45,6 +46,7 @@ final class Losses {
   /**
    * A transaction that is aborted, or stays applied on only some of its shards.
    *
+   * @param began null if it is from before a restore. Its slots are then unknown, but for its id's
    * @param id the client's, or null if it has none or no shard still knows it
    * @param idHex the same in hexadecimal, since an id need not be text
    * @param slots at least one for each of its parts that is known
@@ -62,6 +64,10 @@ final class Losses {
       List<Integer> inDoubtOn,
       SortedMap<Integer, SortedSet<String>> keys) {
     String sentence() {
+      if (began == null) {
+        return "UNCERTAIN: from before the restore, so it may have had parts on shards %s, which have lost them: id %s."
+            .formatted(lostOn, id);
+      }
       return "UNCERTAIN: %s: %s, %s. It began at %s, in slots %s."
           .formatted(
               lostOn.isEmpty()
@@ -94,8 +100,9 @@ final class Losses {
       var lines = new ArrayList<String>();
       lines.add(
           start
-              + "cannot know of lost writes that have left no vote or id on any surviving replica,"
-              + " or of transactions whose keys a split has since put on different shards, "
+              + "cannot know of lost writes that have left no vote or id on any surviving replica."
+              + " Nor can it know of transactions whose keys a split has since put on different"
+              + " shards, "
               + UNLESS_IN_HISTORY
               + ". A write within this shard that only its survivor had logged takes effect whole,"
               + " whatever its client was told.");
@@ -308,7 +315,9 @@ final class Losses {
       }
       List<Integer> lostOn =
           kept.keySet().stream()
-              .filter(it -> sign.slots().stream().anyMatch(it.slots()::contains))
+              .filter(
+                  it ->
+                      isRestored(attemptId) || sign.slots().stream().anyMatch(it.slots()::contains))
               .filter(it -> !kept.get(it).has(sign))
               // It may have committed this since its votes were read.
               .filter(it -> !(it.shard() == shard && it.serving()))
@@ -325,14 +334,12 @@ final class Losses {
       if (lostOn.isEmpty() && inDoubtOn.isEmpty()) {
         return;
       } else if (before == null && found.size() == MOST_LISTED) {
-        tooMany = true;
-        if (sign.idHex() != null && !refused.contains(attemptId)) {
-          unlistedIds.add(sign.idHex());
+        if (isRestored(attemptId) || !isRestored(found.firstKey())) {
+          leaveOut(refused.contains(attemptId) ? null : sign.idHex());
+          return;
         }
-        if (unlistedIds.size() == UNLISTED_AT_A_TIME) {
-          passOnUnlisted();
-        }
-        return;
+        // One that is known to be lost takes the place of one that only may be.
+        leaveOut(found.pollFirstEntry().getValue().idHex());
       }
       SortedMap<Integer, SortedSet<String>> keys = before == null ? new TreeMap<>() : before.keys();
       keys.computeIfAbsent(shard, _ -> new TreeSet<>()).addAll(sign.keys());
@@ -342,13 +349,27 @@ final class Losses {
           attemptId,
           new Transaction(
               attemptId.toString(),
-              timeOf(attemptId.stamp()),
+              isRestored(attemptId) ? null : timeOf(attemptId.stamp()),
               namedBefore ? before.id() : sign.id(),
               namedBefore ? before.idHex() : sign.idHex(),
               slots,
               before == null ? lostOn : union(before.lostOn(), lostOn),
               inDoubtOn,
               keys));
+    }
+
+    private void leaveOut(String idHex) {
+      tooMany = true;
+      if (idHex != null) {
+        unlistedIds.add(idHex);
+      }
+      if (unlistedIds.size() == UNLISTED_AT_A_TIME) {
+        passOnUnlisted();
+      }
+    }
+
+    private static boolean isRestored(AttemptId attemptId) {
+      return attemptId.stamp() == RestoredHistory.STAMP;
     }
 
     /** A shard's history has the slots of only its own part. */

@@ -155,6 +155,12 @@ public final class RecoverCommand implements Callable<Integer> {
     progress.flush();
     ShardReconciliation.Report reconciliation =
         ShardReconciliation.run(cluster, clusterSecret, recovery, deadline, say);
+    if (!unknown.isEmpty() || generation.hasBeenRecovered()) {
+      progress.println(
+          "More may be lost or half applied than this run has listed: see any UNKNOWN lines, here"
+              + " and in recover --list.");
+      progress.flush();
+    }
     if (json) {
       out.println(Json.write(new Report(lost, forced, atRisk, unknown, reconciliation)));
     } else if (reconciliation.done()) {

@@ -1,11 +1,8 @@
 package dev.piecewise.store.participant;
 
 import dev.piecewise.machine.Bytes;
-import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.Subtransaction;
 import dev.piecewise.store.participant.ShardRow.CommittedPart;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,14 +13,10 @@ import java.util.Optional;
  * in the order of their ids' latest deadline, and go by ranges. See journal/bug-242-lost-list.md.
  */
 final class CommitHistory {
-  private static final int MOST_PARTS_IN_A_ROW = 64;
-
   private final WritePipeline writePipeline;
 
   /** What the open write has committed, and has no row for yet. */
-  private final List<CommittedPart> dated = new ArrayList<>();
-
-  private final List<CommittedPart> undated = new ArrayList<>();
+  private final HistoryRows open = new HistoryRows();
 
   private boolean isOn;
 
@@ -45,11 +38,8 @@ final class CommitHistory {
     if (id.isEmpty() || (claim.isPresent() && committed.isInOneSlot())) {
       return;
     }
-    List<CommittedPart> open = TransactionIds.isDated(id.get()) ? dated : undated;
-    open.add(new CommittedPart(committed.attemptId, id.get(), committed.ownSlots()));
-    if (open.size() == MOST_PARTS_IN_A_ROW) {
-      store(open);
-    }
+    open.add(
+        new CommittedPart(committed.attemptId, id.get(), committed.ownSlots()), writePipeline::put);
   }
 
   /** A yes alone does not show how its attempt has ended, and most attempts leave no history. */
@@ -62,26 +52,12 @@ final class CommitHistory {
 
   /** Puts what has been added into the open write. */
   void store() {
-    store(dated);
-    store(undated);
+    open.flush(writePipeline::put);
   }
 
   void forgetDeadlinesBefore(long millis) {
     if (isOn && millis > 0) {
       writePipeline.deleteRange(RowKeys.historyFrom(0), RowKeys.historyFrom(millis));
     }
-  }
-
-  private void store(List<CommittedPart> open) {
-    if (open.isEmpty()) {
-      return;
-    }
-    long latest = 0;
-    for (CommittedPart part : open) {
-      latest = Math.max(latest, TransactionIds.deadlineOf(part.id()));
-    }
-    writePipeline.put(
-        RowKeys.history(latest, open.getFirst().attempt()), new ShardRow.CommittedParts(open));
-    open.clear();
   }
 }

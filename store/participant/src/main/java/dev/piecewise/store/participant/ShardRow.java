@@ -86,8 +86,7 @@ public sealed interface ShardRow extends Table.Sized {
     }
 
     CommittedParts touching(SlotRange slots) {
-      return new CommittedParts(
-          parts.stream().filter(it -> it.slots().stream().anyMatch(slots::contains)).toList());
+      return new CommittedParts(parts.stream().filter(it -> it.mayTouch(slots)).toList());
     }
 
     @Override
@@ -103,9 +102,14 @@ public sealed interface ShardRow extends Table.Sized {
   /**
    * One shard's part of a committed transaction with an id.
    *
-   * @param slots all of this part's. The id's {@link OutcomeRecord} names the other parts
+   * @param slots all of this part's. The id's {@link OutcomeRecord} names the other parts. Empty if
+   *     they are unknown, as in a {@link RestoredHistory}
    */
-  record CommittedPart(AttemptId attempt, Bytes id, List<Integer> slots) {}
+  record CommittedPart(AttemptId attempt, Bytes id, List<Integer> slots) {
+    boolean mayTouch(SlotRange range) {
+      return slots.isEmpty() || slots.stream().anyMatch(range::contains);
+    }
+  }
 
   /**
    * A vote, with its results, so that any later leader can repeat it.

@@ -7,6 +7,7 @@ import dev.piecewise.store.admin.Losses.Transaction;
 import dev.piecewise.store.admin.Losses.Unknown;
 import dev.piecewise.store.contracts.shard.AttemptId;
 import dev.piecewise.store.contracts.shard.SlotRange;
+import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.ShardRow.CollectedRange;
 import dev.piecewise.store.replication.RecoveryHistory;
 import dev.piecewise.store.server.node.AttemptEvidence;
@@ -172,6 +173,25 @@ class LossesTest {
 
     assertThat(atRisk).hasSize(200_000);
     assertThat(unlisted).hasSize(15_000).contains("200000", "214999");
+  }
+
+  /** B389. Shard 1 has kept what was restored, and shard 2 has not. */
+  @Test
+  void restoredIdsMayBeLostInAnySlotAndMakeRoomForOthers() {
+    forgottenBelow[1] = RestoredHistory.STAMP + 1;
+    for (int number = 0; number < 200_000; number++) {
+      String id = Integer.toString(number);
+      var attempt = new AttemptId(RestoredHistory.STAMP, 0, number);
+      signs.getFirst().add(new Sign(attempt, Kind.OUTCOME, List.of(0), id, id, List.of()));
+    }
+    show(0, 5, Kind.OUTCOME, List.of(0, 10));
+
+    list();
+
+    assertThat(atRisk).hasSize(200_000);
+    assertThat(atRisk.getFirst().lostOn()).containsExactly(2);
+    assertThat(atRisk.getLast().lostOn()).containsExactly(1);
+    assertThat(unlisted).containsExactly("0");
   }
 
   private void show(int shard, long stamp, Kind kind, List<Integer> slots, String... keys) {

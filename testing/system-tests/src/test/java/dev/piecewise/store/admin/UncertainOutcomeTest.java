@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.piecewise.audit.faults.Firewall;
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
@@ -64,6 +65,9 @@ class UncertainOutcomeTest {
           .containsExactlyInAnyOrder(KEPT_ID, LOST_ID);
       assertHalvesStay(client);
       assertThat(cluster.status().permanentIds()).isEqualTo(3);
+      // A second run finds nothing, and must not pass for a clean result.
+      assertThat(cluster.run("recover", "--accept-data-loss").succeeds().out())
+          .contains("More may be lost or half applied");
 
       cluster.killAll();
       cluster.run("up").succeeds();
@@ -119,6 +123,45 @@ class UncertainOutcomeTest {
       assertHalvesStay(client);
       assertUncertain(insist(client, parted));
       assertThat(insist(client, "GET", "x")).isEqualTo(new Reply.Bulk("-30"));
+    }
+  }
+
+  /** B389. The payer's slots are split off, and both of the restored shards are then lost. */
+  @Test
+  void aRestoredTransferIsListedOnceItsIdOrKeyIsLost() throws Exception {
+    Path backup = copies.resolve("backup");
+    try (var cluster = TestCluster.start(copies.resolve("original"), 3, 2);
+        Client client = cluster.connect(0)) {
+      assertThat(List.of(pay(client, KEPT_ID), pay(client, LOST_ID))).containsOnly(COMMITTED);
+      assertThat(insist(client, "TXN", "{a}declined", "ADDMIN", "b", "-1", "0"))
+          .isNotEqualTo(COMMITTED);
+      cluster.run("backup", "--to", backup).succeeds();
+    }
+    Verb.run("restore", "--from", backup, "--dir", dir, "--nodes", 5).succeeds();
+    try (var cluster = TestCluster.resume(dir, "--no-balance", "--repair-after=3600")) {
+      int child =
+          cluster
+              .run("split", 0, "--at", Slots.of(Bytes.of("b")), "--timeout=1m", "--json")
+              .succeeds()
+              .json()
+              .get("child")
+              .asInt();
+      cluster.run("move", child, "--to", "0,1,2").succeeds();
+      cluster.run("move", 0, "--to", "3,4,2").succeeds();
+      cluster.run("move", 1, "--to", "3,4,2").succeeds();
+      cluster.awaitErasures();
+      cluster.awaitHealthy();
+      List.of(2, 3, 4).forEach(cluster::kill);
+
+      var report = cluster.run("recover", "--lost", "2,3,4", "--accept-data-loss", "--json");
+
+      try (Client client = cluster.connect(0)) {
+        assertUncertain(pay(client, LOST_ID));
+        assertUncertain(pay(client, KEPT_ID));
+        assertThat(insist(client, "GET", "b")).isEqualTo(new Reply.Bulk("-60"));
+      }
+      assertThat(report.succeeds().json().get("at_risk").findValuesAsText("id"))
+          .containsExactlyInAnyOrder(KEPT_ID, LOST_ID);
     }
   }
 

@@ -35,9 +35,14 @@ public record BackupKeys(BackupFolder backup) implements KeySource {
 
   @Override
   public void readIds(int part, BiConsumer<Bytes, RecordedOutcome> taker) throws IOException {
-    if (file(part).section() == Backup.Section.IDS) {
+    if (hasIds(part)) {
       backup.read(file(part), (id, it) -> taker.accept(id, ((Backup.Outcome) it).outcome()));
     }
+  }
+
+  @Override
+  public boolean hasIds(int part) {
+    return file(part).section() == Backup.Section.IDS;
   }
 
   @Override

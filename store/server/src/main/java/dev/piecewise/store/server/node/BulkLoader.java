@@ -12,6 +12,7 @@ import dev.piecewise.store.contracts.ops.TransactionIds;
 import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.contracts.store.ShardMap;
 import dev.piecewise.store.participant.BulkLoadRows;
+import dev.piecewise.store.participant.RestoredHistory;
 import dev.piecewise.store.participant.RowKeys;
 import dev.piecewise.store.table.StoredTable;
 import java.io.IOException;
@@ -22,9 +23,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -47,6 +51,7 @@ public final class BulkLoader implements AutoCloseable {
   private static final String ROWS = "rows";
   private static final long FIRST_POSITION = 1;
   private static final int UNWANTED = -1;
+  private static final int LEAST_KEEPERS = 8;
 
   private interface Job {
     void run(int number) throws IOException;
@@ -117,12 +122,14 @@ public final class BulkLoader implements AutoCloseable {
             .toArray();
     var slots = new BitSet();
     IntStream.range(0, Slots.COUNT).filter(it -> shardOfSlot[it] != UNWANTED).forEach(slots::set);
+    Set<Integer> keepers = historyKeepers(map);
+    keepers.retainAll(IntStream.of(shardOfSlot).distinct().boxed().toList());
     var sorter = new RowSorter(scratch.resolve(ROWS), config.shards(), NodeWiring.codec());
     var keys = new AtomicLongArray(config.shards());
     var undatedIds = new AtomicLongArray(config.shards());
     inParallel(
         IntStream.range(0, source.parts())
-            .filter(part -> isWanted(source.slotsOf(part), shardOfSlot)),
+            .filter(part -> source.hasIds(part) || isWanted(source.slotsOf(part), shardOfSlot)),
         part -> {
           var counts = new long[config.shards()];
           try (var chute = sorter.newChute()) {
@@ -137,9 +144,13 @@ public final class BulkLoader implements AutoCloseable {
                         key, value, (row, shardRow) -> chute.add(shard, row, shardRow));
                   }
                 });
+            var history =
+                new RestoredHistory(
+                    part, (row, records) -> keepers.forEach(it -> chute.add(it, row, records)));
             source.readIds(
                 part,
                 (id, outcome) -> {
+                  history.add(id, outcome);
                   int shard = shardOfSlot[Slots.of(id)];
                   if (shard != UNWANTED) {
                     undatedIds.addAndGet(shard, TransactionIds.isDated(id) ? 0 : 1);
@@ -147,6 +158,7 @@ public final class BulkLoader implements AutoCloseable {
                         id, outcome, (row, shardRow) -> chute.add(shard, row, shardRow));
                   }
                 });
+            history.finish();
           }
           IntStream.range(0, counts.length).forEach(shard -> keys.addAndGet(shard, counts[shard]));
         });
@@ -159,10 +171,29 @@ public final class BulkLoader implements AutoCloseable {
                 undatedIds.get(shard),
                 source.expiredBelowMillis(map.slotsOf(shard).getFirst()),
                 (row, shardRow) -> chute.add(shard, row, shardRow));
+            if (IntStream.range(0, source.parts()).anyMatch(source::hasIds)) {
+              RestoredHistory.ofShard((row, shardRow) -> chute.add(shard, row, shardRow));
+            }
             chute.add(shard, StoredTable.POSITION_KEY, FIRST_POSITION);
           }
           tables.put(shard, sorter.sort(shard));
         });
+  }
+
+  /**
+   * The shards whose history gets every restored id. Any shard may have a part of any of them, but
+   * there may be hundreds. So it is one on each node, and at least {@link #LEAST_KEEPERS}.
+   */
+  private static Set<Integer> historyKeepers(ShardMap map) {
+    var owners = IntStream.range(0, Slots.COUNT).mapToObj(map::ownerOf).distinct().toList();
+    var keepers = new TreeSet<Integer>();
+    var nodes = new HashSet<Integer>();
+    for (var owner : owners) {
+      if (nodes.addAll(owner.nodes()) || keepers.size() < LEAST_KEEPERS) {
+        keepers.add(owner.shard());
+      }
+    }
+    return keepers;
   }
 
   private static boolean isWanted(SlotRange slots, int[] shardOfSlot) {

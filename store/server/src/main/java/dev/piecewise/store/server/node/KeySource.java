@@ -26,6 +26,10 @@ public interface KeySource {
   /** Gives each id of a part, with its outcome. */
   default void readIds(int part, BiConsumer<Bytes, RecordedOutcome> taker) throws IOException {}
 
+  default boolean hasIds(int part) {
+    return false;
+  }
+
   /** A part has no key or id outside these. */
   default SlotRange slotsOf(int part) {
     return SlotRange.ALL;
