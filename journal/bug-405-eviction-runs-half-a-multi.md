@@ -4,7 +4,7 @@
 
 **Cause.** An eviction ended the client's input wherever it was. Lettuce reconnects and sends what has no reply, which then runs as single commands. A `WATCH` was lost in the same way. A client that had not yet written was closed at once.
 
-**Fix.** A library that is evicted inside `MULTI` or `WATCH` keeps its socket until the transaction ends. That holds for each reason to evict: memory, a client that sends and does not read, and redis-py blocked behind its replies.
+**Fix.** A client that is evicted inside `MULTI` or `WATCH` keeps its socket until the transaction ends. That holds for each reason to evict: memory, a client that sends and does not read, and redis-py blocked behind its replies.
 
 - The request reader drops what it holds but keeps its place. From then on it keeps only the names of commands.
 - The requests that were taken get their replies. Then the connection, with its queue and its watches, is freed, even if the client stands still.
@@ -16,6 +16,10 @@
 
 **Cost.** A client that is evicted under a `WATCH` that it never ends has every command refused. The error tells it to send `UNWATCH`.
 
-**What remains.** A client that is not recognised as a library is closed at once, as by Redis. So is one that adds to [unread small replies on a full node](bug-380-readers-are-closed.md).
+**A client with no handshake** was at first still closed at once. But it takes no resend to run half a `MULTI`, only a reconnect. So every client that has sent `MULTI` or `WATCH` is now treated like a library that has written: its replies are owed, its large ones can be refused on a full node, and a stop waits longer for it while it is still reading.
 
-**Tests.** `NoResendTest.anEvictionWaitsForTheEndOfATransaction` and `RequestReaderTest.itKeepsItsPlaceWhereverItBeginsToKeepOnlyNames`.
+**Another false lead.** `EvictedTransaction` does not pass its replies through `Refusal.inPlaceOf`, but it applies the same rule itself. A library's `TXN` gets `-INDOUBT`, as the last case of the first test shows.
+
+**What remains.** A client is closed at once if it adds to [unread small replies on a full node](bug-380-readers-are-closed.md).
+
+**Tests.** `NoResendTest.anEvictionWaitsForTheEndOfATransaction` and `soItDoesForAClientWithNoHandshake`, and `RequestReaderTest.itKeepsItsPlaceWhereverItBeginsToKeepOnlyNames`.

@@ -221,13 +221,20 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean wantsInput() {
     if (isEvicted || tellsOfACut()) {
-      boolean awaitsExec = evictedTransaction != null && unparsedInput.isEmpty();
-      return (saidGoodbye || awaitsExec) && !inputEnded;
+      return (saidGoodbye || readsRestOfTransaction()) && !inputEnded;
     }
     boolean readsAhead =
         (stalledSeconds > 0 && hasRoomToReadAhead())
             || (timer.exists() && shared.clients().hasRoomToSpare());
     return !inputEnded && (lingering || readsAhead || (unparsedInput.isEmpty() && mayParse()));
+  }
+
+  /** Its replies can be larger than its requests, and no eviction frees them. */
+  private boolean readsRestOfTransaction() {
+    return evictedTransaction != null
+        && unparsedInput.isEmpty()
+        && !evictedTransaction.hasReplies()
+        && unsentBytes <= Math.max(0, shared.clients().creditBytes());
   }
 
   private boolean hasRoomToReadAhead() {
@@ -804,6 +811,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
                 noteProgress();
                 reportMemory();
                 giveRoom();
+                if (evictedTransaction != null) {
+                  channel.config().setAutoRead(wantsInput());
+                }
               })
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }

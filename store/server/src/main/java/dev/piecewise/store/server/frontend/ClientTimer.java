@@ -66,10 +66,10 @@ final class ClientTimer {
 
   /**
    * Whether a close at the wrong place could make it run writes twice, or outside their MULTI or
-   * WATCH.
+   * WATCH. The latter takes no resend, only a client that reconnects, so any client may.
    */
   boolean mayRepeatWrites() {
-    return library.mayResendUnseen() && (hasWritten || hasBegunATransaction);
+    return hasBegunATransaction || (hasWritten && library.mayResendUnseen());
   }
 
   /**

@@ -10,7 +10,7 @@ import java.util.Locale;
 
 /**
  * Answers the rest of the MULTI or WATCH in which a client was evicted, and runs none of it. After
- * a close, a library would send that rest on a new connection, as single or unguarded commands.
+ * a close, a client might send that rest on a new connection, as single or unguarded commands.
  */
 final class EvictedTransaction {
   private static final RespReply WATCH_LOST =

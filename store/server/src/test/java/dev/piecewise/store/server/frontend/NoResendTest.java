@@ -1,6 +1,8 @@
 package dev.piecewise.store.server.frontend;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.store.CommandResult;
@@ -9,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +121,46 @@ class NoResendTest {
           .containsExactly(replies.split(";", -1));
       assertThat(other.send("EXISTS a b n\r\n").lines(1)).containsExactly(":0");
     }
+  }
+
+  /** B405. Lettuce needs no handshake either, if it speaks RESP2 and gives no name. */
+  @Test
+  void soItDoesForAClientWithNoHandshake() throws IOException {
+    try (var door = new Doorstep(folder, 100, 4 << 20)) {
+      Doorstep.Client client = evictedAfter("MULTI\r\nDECR a\r\n", door);
+      client.send("INCR b\r\nEXEC\r\n");
+
+      assertThat(client.in().lines().map(line -> line.split(" ", 2)[0]))
+          .containsExactly("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-REFUSED");
+      assertThat(door.connect().send("EXISTS a b n\r\n").lines(1)).containsExactly(":0");
+    }
+  }
+
+  /** B482. */
+  @Test
+  void theRestOfAnEvictedTransactionIsReadOnlyWhileItsRepliesHaveRoom() throws IOException {
+    try (var door = new Doorstep(folder, 100, 4 << 20)) {
+      Doorstep.Client client = evictedAfter("HELLO 2\r\nWATCH a\r\n", door);
+      byte[] rest = ("GET a\r\nTXN t\r\n".repeat(500_000) + "UNWATCH\r\n").getBytes(US_ASCII);
+      var sent =
+          new FutureTask<>(
+              () -> {
+                client.socket().getOutputStream().write(rest);
+                return true;
+              });
+      Thread.ofVirtual().start(sent);
+      // The write ends first only if the node reads on, or the kernel holds it all.
+      catchThrowable(() -> sent.get(1, TimeUnit.SECONDS));
+
+      assertThat(client.in().lines().filter(line -> line.startsWith("-INDOUBT")).count())
+          .isEqualTo(500_000);
+    }
+  }
+
+  /** The eviction comes amid an MSET, which is then ended. */
+  private static Doorstep.Client evictedAfter(String requests, Doorstep door) throws IOException {
+    Doorstep.Client client = door.connect().send(requests + "*17\r\n$4\r\nMSET\r\n");
+    return client.send(("$1\r\nn\r\n$1000000\r\n" + PAGE.repeat(20) + "\r\n").repeat(8));
   }
 
   /** B402. It reads nothing until it has written all, and gives each write 5 s. */
