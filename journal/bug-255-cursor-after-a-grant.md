@@ -14,8 +14,14 @@
 
 So the key no longer changes. A `CursorKey` is drawn before the first user is made, or just after `upgrade`, and is kept among the users under a name that no client can set or see. Its cursors lie above 2^53, where none of the secret's do, so each kind is refused in place of the other. A page that passes no aligned place gets an exact cursor, above 2^54. That costs one more change in the directory, and an error for scans that span the upgrade. Whoever has read a data folder can decipher cursors even after the secret is replaced.
 
-At version 1 the key must stay the secret, since any node may be of 305d4910, which reads every other number as a place or as the end. So the old odds remain if the secret is replaced before `upgrade`. To close that too, every such scan would have to be refused until then. `version-1-misreads-a-cursor.py` picks an unlucky secret, and is expected to fail. A cursor that is taken to another cluster, such as a restored one, gets the error with those odds too.
+A cursor that is taken to another cluster, such as a restored one, gets the error with the odds above.
 
-During an upgrade from 305d4910, such a user's cursor from an old node gets the error on a new one. An old node reads the usual new cursor rightly, but took the rare exact one for the scan's end, which was a new wrong answer. So no exact cursor is given while the cluster's version is 1. Such a page gets an error, and the same cursor works with a larger `COUNT`. Two other cures were not taken. An old node refuses only what is no unsigned 64-bit number, which clients cannot keep. And accepting unaligned places during an upgrade would bring back the odds of one in 64.
+**At version 1** the key must stay the secret, since any node may be of 305d4910, which reads every other number as a place or as the end. So one cursor in 262,144 still skipped keys if the secret was replaced before `upgrade`. A script that picked an unlucky secret showed it.
+
+Now a node at version 1 reads only the cursors that it has given since its start, and replacing the secret restarts every node. It keeps the latest 16,384 that have not come back, and as many that have. An old cursor passes only if it equals one of those, which is at most one chance in 2^37. These cursors need no alignment, so pages of a crowded slot no longer get an error. One remains for a page whose every place enciphers to a plain-looking number, since an old node would take an exact cursor for the scan's end. The same cursor then works with a larger `COUNT`.
+
+**Its cost.** Until `upgrade`, such a user's ordinary scan gets `-ERR invalid cursor` if it changes nodes, as behind a balancer, or spans a restart. The Java client [keeps to one node](bug-404-keys-during-an-upgrade.md), but that of 305d4910 does not. Scans of a range that the user may read whole are not affected.
+
+**Not chosen.** To refuse every such scan until `upgrade`. And to keep a fingerprint of the secret in the folder, and refuse only after a change: 305d4910 keeps none, so a secret that is replaced together with the release would go unnoticed.
 
 **Tests.** `LostCursorTest.oneOfAnotherKind`, `CursorCipherTest` and `CursorKeyTest`.

@@ -87,6 +87,11 @@ final class NodeConnections {
     }
   }
 
+  /** Keeps successive requests on one node, for as long as it answers them without an error. */
+  static final class Affinity {
+    private volatile Node node;
+  }
+
   private final RedisClient lettuce;
   private final List<RedisURI> seeds;
 
@@ -195,7 +200,7 @@ final class NodeConnections {
   private CompletableFuture<List<String>> sendAndMark(
       Request request, BlockedKeys blocked, boolean slow) {
     long beganNanos = System.nanoTime();
-    return send(request.command(), request.arguments(), slow)
+    return send(request, slow)
         .whenComplete(
             (reply, failure) -> {
               if (failure == null && slow) {
@@ -208,16 +213,17 @@ final class NodeConnections {
             });
   }
 
-  private CompletableFuture<List<String>> send(
-      Keyword command, List<String> arguments, boolean slow) {
-    for (Node node : inTurn()) {
+  private CompletableFuture<List<String>> send(Request request, boolean slow) {
+    Affinity affinity = request.affinity();
+    for (Node node : inTurn(affinity.node)) {
       Link link = slow ? node.slow() : node.quick();
       NodeConnection connection = link.open();
       if (connection != null) {
         return connection
-            .send(command, arguments)
+            .send(request.command(), request.arguments())
             .whenComplete(
                 (reply, failure) -> {
+                  affinity.node = failure == null ? node : null;
                   if (failure != null && needsNewConnection(failure.getCause())) {
                     link.drop(connection, failure);
                   }
@@ -243,16 +249,17 @@ final class NodeConnections {
     lettuce.shutdown();
   }
 
-  private synchronized List<Node> inTurn() {
+  private synchronized List<Node> inTurn(Node preferred) {
     var order = new ArrayList<>(nodes.values());
-    Collections.rotate(order, turn++);
+    int index = order.indexOf(preferred);
+    Collections.rotate(order, index < 0 ? turn++ : -index);
     return order;
   }
 
   /** Dials every broken link again, and asks one node for the others. */
   private CompletableFuture<Void> refresh() {
     links().forEach(Link::open);
-    return send(Keyword.NODES, List.of(), false)
+    return send(new Request(Keyword.NODES, List.of(), List.of()), false)
         .exceptionally(failure -> List.of())
         .thenAcceptAsync(this::learn);
   }

@@ -190,12 +190,14 @@ public final class PiecewiseClient implements AutoCloseable {
 
   private List<String> scan(String pattern, int limit) {
     var keys = new FirstKeys(limit);
+    // During an upgrade, one node may refuse another's cursor.
+    var affinity = new NodeConnections.Affinity();
     String cursor = "0";
     do {
       // Further pages are most likely of a scan of every key, which small ones would make slow.
       int count = cursor.equals("0") ? keys.wanted() : LARGEST_PAGE;
       List<String> scan = List.of(cursor, "MATCH", pattern, "COUNT", Integer.toString(count));
-      List<String> page = read(new Request(Keyword.SCAN, scan, List.of()));
+      List<String> page = read(new Request(Keyword.SCAN, scan, List.of(), affinity));
       cursor = page.getFirst();
       page.subList(1, page.size()).forEach(keys::add);
     } while (!cursor.equals("0") && keys.wanted() > 0);

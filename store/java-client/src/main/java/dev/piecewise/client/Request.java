@@ -7,8 +7,14 @@ import java.util.List;
  * A command with its arguments.
  *
  * @param keys those for which it may have to wait
+ * @param affinity shared by the pages of one scan
  */
-record Request(Keyword command, List<String> arguments, List<String> keys) {
+record Request(
+    Keyword command, List<String> arguments, List<String> keys, NodeConnections.Affinity affinity) {
+  Request(Keyword command, List<String> arguments, List<String> keys) {
+    this(command, arguments, keys, new NodeConnections.Affinity());
+  }
+
   Request {
     for (String argument : arguments) {
       // Lettuce would send a question mark, so that different texts became one.

@@ -115,6 +115,19 @@ class BlockedKeyTest {
     assertThat(client.keys("{a}", 5)).containsExactly("{a}1", "{a}2");
   }
 
+  /** B404. The stand-in has two names, so the client takes it for two nodes. */
+  @Test
+  void thePagesOfAScanGoToOneNode() {
+    int port = node.getLocalPort();
+    try (var ofTwo = PiecewiseClient.connect("127.0.0.1:" + port, "localhost:" + port)) {
+      List<String> cursors = List.of("5", "6", "7", "8", "0");
+      cursors.forEach(cursor -> pages.add("*2\r\n$1\r\n" + cursor + "\r\n*0"));
+      ofTwo.keys("{a}", 9);
+
+      assertThat(cursors.stream().map(lastSocketByWord::get).distinct()).hasSize(1);
+    }
+  }
+
   private Void serve(Socket socket) throws IOException, InterruptedException {
     try (socket) {
       var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));

@@ -8,11 +8,17 @@ import dev.piecewise.store.contracts.shard.KeyRanges;
 import dev.piecewise.store.contracts.shard.ScanCursors;
 import dev.piecewise.store.server.resp.RespReply;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 
 /**
  * A SCAN's cursor is the hash of the next key, from which a short key could be guessed. So a user
  * who may not read every key gets it through a Feistel network, which is the same on every node.
+ *
+ * <p>Until there is a {@link CursorKey}, its key is the cluster's secret. That can be replaced, and
+ * a cursor of the former one might name a wrong place. So a node then reads only those that it
+ * gave.
  */
 final class CursorCipher {
   /** Both halves fit a double, which is how some clients keep a cursor. */
@@ -32,11 +38,19 @@ final class CursorCipher {
   private static final int ALIGNED_SHIFT = 1;
   private static final int EXACT_SHIFT = 2;
 
+  private static final int MOST_KEPT = 1 << 14;
+
   private static final RespReply PAGE_TOO_SHORT =
       RespReply.error("until the cluster's upgrade is finished, this page needs a larger COUNT");
 
   private final ClusterSecret secret;
   private final boolean isCursorKey;
+
+  /** The latest cursors that were made with the secret and have not come back, oldest first. */
+  private final SequencedSet<Long> unused = new LinkedHashSet<>();
+
+  /** Kept apart, so that a fast scan does not push out the cursor of a slow one. */
+  private final SequencedSet<Long> used = new LinkedHashSet<>();
 
   /** Makes 0, which begins and ends a scan, stand for itself. */
   private final long imageOfZero;
@@ -49,19 +63,22 @@ final class CursorCipher {
   }
 
   /**
-   * Stands for a place after {@code from}, and up to {@code next}. Nearly always that is an aligned
-   * one, by which {@link #reveal} tells it from most of another key. It never looks like a plain
-   * cursor, since the user's rights may change too.
+   * Stands for a place after {@code from}, and up to {@code next}. Under a {@link CursorKey} that
+   * is nearly always an aligned one, by which {@link #reveal} tells it from most of another
+   * cluster. It never looks like a plain cursor, since the user's rights may change too.
    */
   long hide(long from, long next) {
     if (!looksPlain(next)) {
       return encipher(next);
     }
-    for (long place = next - next % ALIGNMENT; place > from; place -= ALIGNMENT) {
+    long aligned = next - next % ALIGNMENT;
+    if (isCursorKey && aligned > from) {
+      return (LEADING_BIT | encipher(aligned)) << ALIGNED_SHIFT;
+    }
+    for (long place = next; !isCursorKey && place > from; place--) {
       long hidden = encipher(place);
-      if (isCursorKey) {
-        return (LEADING_BIT | hidden) << ALIGNED_SHIFT;
-      } else if (!looksPlain(hidden)) {
+      if (!looksPlain(hidden)) {
+        noteGiven(encipher(from), hidden);
         return hidden;
       }
     }
@@ -73,14 +90,34 @@ final class CursorCipher {
     if (shift == 0 || hidden == 0) {
       // That of a range, which its shard checks.
       return decipher(hidden);
-    } else if (isCursorKey != (shift > 0) || shift > EXACT_SHIFT || looksPlain(hidden)) {
+    } else if (!isCursorKey) {
+      return wasGiven(hidden) ? decipher(hidden) : KeyRanges.LOST;
+    } else if (shift < 0 || shift > EXACT_SHIFT) {
       return KeyRanges.LOST;
     }
     // JavaScript prints the fewest digits that give the same double.
-    long place = decipher(isCursorKey ? ((long) (double) hidden >> shift) ^ LEADING_BIT : hidden);
+    long place = decipher(((long) (double) hidden >> shift) ^ LEADING_BIT);
     return looksPlain(place) && (shift == EXACT_SHIFT || place % ALIGNMENT == 0)
         ? place
         : KeyRanges.LOST;
+  }
+
+  private synchronized void noteGiven(long previous, long hidden) {
+    if (unused.remove(previous)) {
+      keepIn(used, previous);
+    }
+    keepIn(unused, hidden);
+  }
+
+  private static void keepIn(SequencedSet<Long> cursors, long hidden) {
+    cursors.addLast(hidden);
+    if (cursors.size() > MOST_KEPT) {
+      cursors.removeFirst();
+    }
+  }
+
+  private synchronized boolean wasGiven(long hidden) {
+    return unused.contains(hidden) || used.contains(hidden);
   }
 
   private static int shiftOf(long cursor) {

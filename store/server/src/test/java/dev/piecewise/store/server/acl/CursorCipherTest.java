@@ -28,7 +28,7 @@ class CursorCipherTest {
     }
   }
 
-  /** B255. One in 262,144 passes, so ten of these do once in 10^24 runs. */
+  /** B255. At most one in 262,144 passes, so ten of these do once in 10^24 runs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCursorOfAnotherSecretNamesNoPlace(boolean isCursorKey) {
@@ -59,26 +59,53 @@ class CursorCipherTest {
     }
   }
 
-  /** B255. A node of 0.1.0 takes any cursor from 2^52 on for the end of an ordinary scan. */
+  /** B255. Another node's cipher cannot be told from that of a replaced secret. */
   @Test
-  void duringAnUpgradeAPageGetsAnErrorOrACursorThatAnOldNodeReads() {
-    var cipher = new CursorCipher(ClusterSecret.draw(), false);
-    RespReply narrow = RespReply.array(RespReply.bulk("5000"), RespReply.array());
-    RespReply wide = RespReply.array(RespReply.bulk("5000000"), RespReply.array());
+  void untilTheUpgradeANodeReadsOnlyTheCursorsThatItGave() {
+    var secret = ClusterSecret.draw();
+    var here = new CursorCipher(secret, false);
+    long hidden = here.hide(0, 1 << 30);
 
-    assertThat(cipher.hideIn(narrow, 4_096)).isInstanceOf(RespReply.Problem.class);
-    var page = (RespReply.Array) cipher.hideIn(wide, 4_096);
-    assertThat(Long.parseLong(((RespReply.Bulk) page.items().getFirst()).bytes().utf8()))
-        .isBetween(ScanCursors.END, (1L << 52) - 1);
+    assertThat(here.reveal(hidden)).isBetween(1L, 1L << 30);
+    assertThat(new CursorCipher(secret, false).reveal(hidden)).isEqualTo(KeyRanges.LOST);
   }
 
   @Test
-  void aScanOfACrowdedSlotGivesEachKeyOnceThoughItsCursorIsKeptInADouble() {
+  void aLongScanDoesNotPushOutTheCursorOfAnother() {
+    var cipher = new CursorCipher(ClusterSecret.draw(), false);
+    long ofSlowScan = cipher.hide(0, 1L << 40);
+    long from = 0;
+    for (int page = 0; page < 20_000; page++) {
+      from = cipher.reveal(cipher.hide(from, from + 1_000));
+    }
+    assertThat(cipher.reveal(ofSlowScan)).isBetween(1L, 1L << 40);
+  }
+
+  /** B255. A node of 0.1.0 takes any cursor from 2^52 on for the end of an ordinary scan. */
+  @Test
+  void duringAnUpgradeAPageGetsAnErrorOrACursorThatAnOldNodeReads() {
+    var cipher = new CursorCipher(new ClusterSecret(new byte[32]), false);
+    int errors = 0;
+    for (long next = 1; next <= 1_000; next++) {
+      RespReply page = RespReply.array(RespReply.bulk("" + next), RespReply.array());
+      if (cipher.hideIn(page, next - 1) instanceof RespReply.Array(List<RespReply> items)) {
+        assertThat(Long.parseLong(((RespReply.Bulk) items.getFirst()).bytes().utf8()))
+            .isBetween(ScanCursors.END, (1L << 52) - 1);
+      } else {
+        errors++;
+      }
+    }
+    assertThat(errors).as("of pages of one place").isBetween(1, 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aScanOfACrowdedSlotGivesEachKeyOnceThoughItsCursorIsKeptInADouble(boolean isCursorKey) {
     var byPlace = new TreeMap<Long, RespReply>();
     for (int key = 0; key < 20_000; key++) {
       byPlace.put(ScanCursors.of(Bytes.of("{a}" + key)), RespReply.bulk("{a}" + key));
     }
-    var cipher = new CursorCipher(ClusterSecret.draw(), true);
+    var cipher = new CursorCipher(new ClusterSecret(new byte[32]), isCursorKey);
     var found = new ArrayList<RespReply>();
     long hidden = 0;
     do {
