@@ -16,6 +16,6 @@ With redis-py 7.4, nothing ran twice among 400 readers of 20 MB each, or among 1
 
 **Cost.** On a crowded node, large replies go in steps of about 1 MiB. While some 30 such clients leave replies of 8 MB unread, the largest of the others are refused.
 
-**What remains.** Memory is finite, and refusals take some. If unread small replies fill a further 128 MiB at the default heap, beyond what the kernel holds, a client that adds to them is closed. That was not reached with a stock client. An eviction inside `MULTI` was, and is [B405](bug-405-eviction-runs-half-a-multi.md).
+**What remains.** Memory is finite, and refusals take some. If unread small replies fill a further 128 MiB at the default heap, beyond what the kernel holds, a client that adds to them is closed. That was not reached with a stock client. `unread-small-replies-run-twice.py` reaches it with a small heap and small TCP segments, and is expected to fail. An eviction inside `MULTI` was, and is [B405](bug-405-eviction-runs-half-a-multi.md).
 
 **Tests.** `NoResendTest.norAreLargeRepliesForACrowd` and `oneThatIsEvictedStillGetsItsReplies`, and `ClientTimerTest.onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies`.

@@ -8,6 +8,6 @@
 
 **Not chosen.** To close a client that has read nothing for 30 s would bring back B380: the paused program would send its writes again. To let one reply of any size through to each client has no bound, at 8 MiB for each of 10,000.
 
-**Cost.** Owed replies can take seven eighths of the clients' memory, up from three quarters. Replies about as large as those of the stalled crowd are still refused until it reads or closes. A crowd that stalls in long pipelines of smaller replies can bring that size down to its own.
+**Cost.** Owed replies can take seven eighths of the clients' memory, up from three quarters. Replies about as large as those of the stalled crowd are still refused until it reads or closes. A crowd that stalls in long pipelines of smaller replies can bring that size down to its own. `stalled-crowd-blocks-large-replies.py` shows the first, and is expected to fail.
 
 **Test.** `NoResendTest.aCrowdThatStallsLeavesRoomForAClientThatReads`.
