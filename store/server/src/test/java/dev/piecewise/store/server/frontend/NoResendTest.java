@@ -150,7 +150,7 @@ class NoResendTest {
               });
       Thread.ofVirtual().start(sent);
       // The write ends first only if the node reads on, or the kernel holds it all.
-      catchThrowable(() -> sent.get(1, TimeUnit.SECONDS));
+      var _ = catchThrowable(() -> sent.get(1, TimeUnit.SECONDS));
 
       assertThat(client.in().lines().filter(line -> line.startsWith("-INDOUBT")).count())
           .isEqualTo(500_000);
