@@ -12,7 +12,7 @@ final class ClientLibrary {
   /** What it times, and sends a whole pipeline again for. */
   enum Timeout {
     NONE,
-    /** redis-py gives each write to its socket 5 s. */
+    /** redis-py gives each write 5 s. For its asyncio client, a whole pipeline is one write. */
     EACH_WRITE,
     /** Redisson and go-redis give all the replies 3 s from the end of their write. */
     WHOLE_PIPELINE

@@ -56,6 +56,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** So much is parsed for a client that holds next to nothing, whatever the others hold. */
   private static final int SMALL_INPUT_BYTES = 1 << 10;
 
+  /** So much is kept of a write that must go on, whatever the others hold. */
+  private static final int OVERDUE_INPUT_BYTES = 1 << 20;
+
   private static final long PROBLEM_BYTES = 256;
   private static final long CONGESTION_POLL_NANOS = 2_000_000;
 
@@ -173,6 +176,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     noteTraffic();
     noteProgress();
     wroteAfterGoodbye = saidGoodbye;
+    if (timer.exists()) {
+      timer.noteRead(loopMillis());
+    }
     if (pipeline != null) {
       pipeline.noteRead(InputAge.ofLatestRead(channel), in);
     }
@@ -184,9 +190,19 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (in.isReadable() && !saidGoodbye) {
       unparsedInput.add(in, InputAge.ofLatestRead(channel));
+      evictIfItsWriteCannotEnd();
     }
     reportMemory();
     channel.config().setAutoRead(wantsInput());
+  }
+
+  /** An evicted client's input is thrown away, which ends its write before its timer does. */
+  private void evictIfItsWriteCannotEnd() {
+    if (!shared.clients().hasRoomToSpare()
+        && unparsedInput.heldBytes() > OVERDUE_INPUT_BYTES
+        && timer.isWriteOverdue(loopMillis())) {
+      shared.clients().evict(channel);
+    }
   }
 
   private boolean mayParse() {
@@ -225,7 +241,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     }
     boolean readsAhead =
         (stalledSeconds > 0 && hasRoomToReadAhead())
-            || (timer.exists() && shared.clients().hasRoomToSpare());
+            || (timer.exists()
+                && (shared.clients().hasRoomToSpare() || timer.isWriteOverdue(loopMillis())));
     return !inputEnded && (lingering || readsAhead || (unparsedInput.isEmpty() && mayParse()));
   }
 
@@ -283,7 +300,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       parse(chunk.bytes(), chunk.since());
       bytes += chunk.bytes().readerIndex() - from;
       unparsedInput.putBack(chunk);
-      timer.noteParsed(chunk.bytes().readerIndex() - from, unparsedInput.heldBytes());
       reportMemory();
     }
     if (requestBacklog.hasRefusedEnough() && requestBacklog.takeNeedToRest()) {
@@ -584,12 +600,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     if (isEvicted) {
       dropInput();
     }
-    if (timer.exists() && !inputEnded && !unparsedInput.isEmpty() && !wantsInput()) {
-      timer.noteBlocked(loopMillis());
-      if (timer.takeNeedToRefuse(loopMillis())) {
-        unblock();
-      }
-    }
     if (!awaitsEndOfPipeline()) {
       requestBacklog.takeCalls(this::dueMillis).ifPresent(connection);
     }
@@ -598,15 +608,6 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     reportMemory();
     if (!answeringItself && (channel.isWritable() || isEvicted)) {
       takeOwnTurn();
-    }
-  }
-
-  /** Refusals would not help a client whose calls wait until it reads. */
-  private void unblock() {
-    if (owesRoom && unsentBytes > 0 && timer.mustHearOfACut()) {
-      shared.clients().evict(channel);
-    } else {
-      connection.accept(new SocketProtocol.Paused(InputAge.ofLatestRead(channel) + 1));
     }
   }
 

@@ -3,7 +3,6 @@ package dev.piecewise.store.server.frontend;
 import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.server.command.Call;
 import dev.piecewise.store.server.command.ParsedRequest;
-import dev.piecewise.store.server.connection.ConnectionSettings;
 import java.util.List;
 
 /**
@@ -12,10 +11,10 @@ import java.util.List;
  * refused, so this goes by the {@link ClientLibrary}.
  */
 final class ClientTimer {
-  private static final long PIPELINE_MILLIS = ConnectionSettings.STANDARD.backlogMillis();
+  /** The rest of redis-py's 5 s is for throwing away what it has yet to write. */
+  private static final long MAY_BLOCK_MILLIS = 1_500;
 
-  /** A blocked write goes on once so much is read, with Linux's largest default buffers. */
-  private static final long UNBLOCKING_BYTES = 4 << 20;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** redis-py writes a pipeline in pieces of whole requests. Most but the last are larger. */
   private static final long PIECE_BYTES = 6_000;
@@ -30,10 +29,8 @@ final class ClientTimer {
   private boolean hasWritten;
   private boolean hasBegunATransaction;
 
-  /** What must still be parsed before the client's write surely goes on, and since when. */
-  private long blockingBytes;
-
-  private long blockedSinceMillis;
+  /** When the first input came since the node last caught up. */
+  private long writeBeganMillis = NEVER;
 
   /** Of the latest requests that came without the node's having caught up in between. */
   private long pieceBytes;
@@ -62,6 +59,7 @@ final class ClientTimer {
   void noteCaughtUp(long nowMillis) {
     caughtUpAtMillis = hasCaughtUp ? caughtUpAtMillis : nowMillis;
     hasCaughtUp = true;
+    writeBeganMillis = NEVER;
   }
 
   /**
@@ -99,23 +97,12 @@ final class ClientTimer {
     return library.timeout() == ClientLibrary.Timeout.WHOLE_PIPELINE && hasWritten;
   }
 
-  /** There is no room to read on. */
-  void noteBlocked(long nowMillis) {
-    if (blockingBytes == 0) {
-      blockingBytes = UNBLOCKING_BYTES;
-      blockedSinceMillis = nowMillis;
-    }
+  void noteRead(long nowMillis) {
+    writeBeganMillis = Math.min(writeBeganMillis, nowMillis);
   }
 
-  void noteParsed(long bytes, long unparsedBytes) {
-    blockingBytes = Math.clamp(blockingBytes - bytes, 0, unparsedBytes);
-  }
-
-  /** Whether the client has been blocked for so long that all its calls must make way. */
-  boolean takeNeedToRefuse(long nowMillis) {
-    boolean isStuck =
-        hasWritten && blockingBytes > 0 && nowMillis - blockedSinceMillis > PIPELINE_MILLIS;
-    blockingBytes = isStuck ? 0 : blockingBytes;
-    return isStuck;
+  /** Whether its write must go on, even if the node has no room for it. */
+  boolean isWriteOverdue(long nowMillis) {
+    return mustHearOfACut() && nowMillis - MAY_BLOCK_MILLIS >= writeBeganMillis;
   }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientTimerTest {
   private static final String WRITE = "*3\r\n$6\r\nMSETNX\r\n$1\r\na\r\n$1\r\n1\r\n";
   private static final String WRITES = "MSETNX a 1\r\n".repeat(1_000);
+  private static final String LARGE_WRITE = "MSETNX a " + "v".repeat(1_000) + "\r\n";
 
   private final VirtualClient client = new VirtualClient();
 
@@ -54,18 +55,55 @@ class ClientTimerTest {
     assertThat(client.replies).hasSize(1_000).containsOnly(":1");
   }
 
-  @Test
-  void aClientThatTimesItsWriteIsNotLeftBlockedInIt() {
+  /** B247 and B486. Its asyncio client gives the whole write 5 s, however fast the node works. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void aClientThatTimesItsWriteIsNotLeftBlockedInIt(int commitsInATenthOfASecond) {
     open("CLIENT SETINFO LIB-NAME redis-py");
-    String large = ("MSETNX a " + "v".repeat(1_000) + "\r\n").repeat(64);
-    long sent = 0;
-    for (; client.channel.config().isAutoRead(); sent += large.length()) {
-      client.sendBytes(large);
-    }
-    assertThat(sent).as("nearly half of the clients' memory").isBetween(24L << 20, 32L << 20);
+    assertThat(writeUntilBlocked())
+        .as("nearly half of the clients' memory")
+        .isBetween(24L << 20, 32L << 20);
 
-    commitTenASecondFor(4_500);
-    assertThat(client.replies).as("more than the kernel's buffers hold").hasSizeGreaterThan(4_000);
+    while (client.channel.isOpen()) {
+      commit(commitsInATenthOfASecond);
+      client.pass(100);
+      writeUntilBlocked();
+      assertThat(client.nowMillis).as("half of its time").isLessThan(2_500);
+    }
+    assertThat(client.replies).startsWith(":1");
+    assertThat(client.replies.getLast()).startsWith("INDOUBT");
+  }
+
+  @Test
+  void oneWhoseWriteHasEndedIsServedOnAFullNode() {
+    open("CLIENT SETINFO LIB-NAME redis-py");
+    long commands = writeUntilBlocked() / LARGE_WRITE.length();
+    commitTenASecondFor(4_000);
+    commit(Integer.MAX_VALUE);
+
+    assertThat(client.replies).hasSize((int) commands).containsOnly(":1");
+  }
+
+  @Test
+  void andEachPipelineHasItsOwnTime() {
+    open("CLIENT SETINFO LIB-NAME redis-py");
+    for (int pipeline = 0; pipeline < 2; pipeline++) {
+      assertThat(writeUntilBlocked()).isLessThan(33 << 20);
+      commit(Integer.MAX_VALUE);
+      client.pass(2_000);
+    }
+    assertThat(client.replies).containsOnly(":1");
+  }
+
+  @Test
+  void theDeadlinesOfAPipelineThatIsTimedAsAWholeUnblockItsWrite() {
+    open("CLIENT SETINFO LIB-NAME go-redis");
+    client.sendBytes(WRITE);
+    assertThat(client.open).as("it has begun").hasSize(1);
+    long commands = 1 + writeUntilBlocked() / LARGE_WRITE.length();
+    commitTenASecondFor(2_500);
+
+    assertThat(client.replies).hasSize((int) commands);
   }
 
   /** B345. */
@@ -208,6 +246,23 @@ class ClientTimerTest {
   private void open(String opening) {
     client.send(opening);
     client.replies.clear();
+  }
+
+  private long writeUntilBlocked() {
+    String piece = LARGE_WRITE.repeat(64);
+    long sent = 0;
+    for (;
+        client.channel.isOpen() && client.channel.config().isAutoRead();
+        sent += piece.length()) {
+      client.sendBytes(piece);
+    }
+    return sent;
+  }
+
+  private void commit(int most) {
+    for (int done = 0; done < most && !client.open.isEmpty(); done++) {
+      client.answer(client.open.getFirst(), new CommandResult.Committed(List.of()));
+    }
   }
 
   private void commitTenASecondFor(long millis) {
