@@ -9,6 +9,7 @@ The transfer was not listed, since its id and its record come later in the copy.
 
 **Fix.** The rows that a copy replaces are kept beyond the client's keys (`BeforeImage`) until the table is exact again. Commands that follow an abandoned copy go to both. A forced restart puts them back, a page at a time,
 so it always goes on from a state that the log once had. The position goes back first, or a crash amid that would leave rows behind it. Of several such survivors, `recover` takes the one that goes back least, and says what it gives up.
+A no among the copied rows keeps nothing off its list, since the undoing may leave [a deposed leader's yes](bug-429-an-uncommitted-yes.md) in its place.
 
 | Option | Verdict |
 |---|---|
@@ -26,4 +27,4 @@ so it always goes on from a state that the log once had. The position goes back 
 
 **What remains.** A copy that 0.1.0 began or continued has no image, or no whole one. Without one it is mended as before, and `recover` says that some keys are newer than others.
 
-**Tests.** The invariant "a table is exact, or can undo its copy" in `table.safety.*`; `TornTableTest` for the undoing, which the log's model never asks for; `SurvivingReplicasTest`; and `SurvivorInMidCopyTest` on real processes.
+**Tests.** The invariant "a table is exact, or can undo its copy" in `table.safety.*`; `TornTableTest` for the undoing, which the log's model never asks for; `SurvivingReplicasTest`; `LossesTest`; and `SurvivorInMidCopyTest` on real processes.

@@ -134,7 +134,12 @@ final class Losses {
   private record Source(int shard, int node, long after, long upTo, boolean mayBeOverruled) {}
 
   /** A shard that may have lost writes. It has no source if none of its rows can be relied on. */
-  private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {}
+  private record Damaged(int shard, SlotRange slots, Optional<Source> source, boolean serving) {
+    /** One that serves may have lost a yes before it refused, and a copy may yet be undone. */
+    boolean isBoundByItsNo() {
+      return !serving && source.isPresent();
+    }
+  }
 
   /** Has a shard's leader turn its yes into a no, and returns whether that is committed. */
   interface Retractor {
@@ -308,7 +313,7 @@ final class Losses {
     void weigh(int shard, Sign sign) {
       AttemptId attemptId = sign.attempt();
       if (sign.kind() == Kind.NO) {
-        if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && it.serving())) {
+        if (kept.keySet().stream().noneMatch(it -> it.shard() == shard && !it.isBoundByItsNo())) {
           refused.add(attemptId);
         }
         return;

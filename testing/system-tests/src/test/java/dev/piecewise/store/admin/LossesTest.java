@@ -36,6 +36,8 @@ class LossesTest {
   private final List<String> unlisted = new ArrayList<>();
   private final List<List<Number>> retracted = new ArrayList<>();
 
+  private int inMidCopy = -1;
+
   /** What follows a sign in a log. */
   private final IdentityHashMap<Sign, List<Seat>> seats = new IdentityHashMap<>();
 
@@ -109,6 +111,20 @@ class LossesTest {
     assertThat(atRisk)
         .extracting(Transaction::lostOn, Transaction::inDoubtOn, Transaction::slots)
         .containsExactly(tuple(List.of(), List.of(1), List.of(0, 10, 20)));
+  }
+
+  /** B388. The deposed leader's yes is applied, and its successor's no is undone with the copy. */
+  @Test
+  void aNoThatAnUnfinishedCopyHasBroughtHidesNothing() {
+    inMidCopy = 1;
+    show(0, 5, Kind.YES, List.of(0, 10));
+    show(1, 5, Kind.KEYS, List.of(0, 10), "x");
+    show(1, 5, Kind.NO, List.of());
+    rows.put(1, List.of(signs.get(1).removeLast()));
+
+    list();
+
+    assertThat(atRisk).extracting(Transaction::lostOn).containsExactly(List.of(1));
   }
 
   /** After a restart, much of a log is beyond the table. */
@@ -223,7 +239,7 @@ class LossesTest {
                 unknown.add(writes);
               }
             });
-    List<SurvivingReplicas> shards = IntStream.range(0, 3).mapToObj(LossesTest::survivor).toList();
+    List<SurvivingReplicas> shards = IntStream.range(0, 3).mapToObj(this::survivor).toList();
     assertThat(losses.areListed(shards)).isFalse();
     losses.list(shards, unlisted::addAll);
     losses.list(shards, _ -> {});
@@ -252,7 +268,7 @@ class LossesTest {
             List.of());
   }
 
-  private static SurvivingReplicas survivor(int shard) {
+  private SurvivingReplicas survivor(int shard) {
     List<Integer> voters = List.of(0, 1, 2);
     boolean leads = shard == 0;
     return new SurvivingReplicas(
@@ -275,8 +291,8 @@ class LossesTest {
                 0,
                 9,
                 0,
-                0,
-                null,
+                shard == inMidCopy ? 20 : 0,
+                shard == inMidCopy ? Long.valueOf(1) : null,
                 RecoveryHistory.NONE,
                 null,
                 List.of(),
