@@ -22,3 +22,7 @@ The store's own model of a shard was refused at once, in 26 checks: `VoteCommuta
 Running such a handler both ways would not help: the ways differ, and a copy cannot tell which is real.
 Nor can it be allowed when the operands are one object in the run at hand: a copy makes one object of equal values too, which is B308 itself.
 It would take following each value's origin through calls, as through the `max` of `testing/known-issues/scripts/checker/harmless-identity-test-is-refused.py`. `SymbolicRun` stays within one method.
+
+A check at run time could do without that: `==` means the same in every copy if at most one equal value is among the handler's inputs, since all others are then new.
+But the inputs are the machine before the step, the message, the disk and the static fields. A random run changes its machine in place, so each step would first have to copy it, or the run be taken again at each such `==`.
+That was not built. A mistake in it would pass broken code, whereas today's refusal names its line, and `equals` cures it.

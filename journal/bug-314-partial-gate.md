@@ -48,9 +48,18 @@ That fix failed open. A goal that no `check` in the folder had reached had no ru
 In overtime a `GoalSearch` makes the check's declared runs until it has the missing goals. Those are the runs of `check` without `--time`, so code that passes that reaches its goals here too.
 Overtime is granted only if the gate would otherwise pass. It is bounded, since a check may declare more runs than will ever end. `bugs` grants none, so that its figures keep their meaning.
 
-RESULTS
+**Results,** on four cores of a busy machine, with the store's clean code:
 
-**Cost.** The gate can take up to eleven times its `--time`, unless it is given `--overtime 0s`. In the second half, the extra shares now go to every check with a goal that no run reaches. The committed runs take ZIPSIZE.
+| Runs at hand | `--time` | Took | Verdict |
+|---|---|---|---|
+| None, before the fix | 120 s | 124 s | pass, with 54 of 312 checks partial |
+| None, while builds shared the cores | 120 s | 133 s | `inconclusive` with no overtime, since a check had finished no run |
+| Those which that gate had kept | 240 s | 273 s | pass, after overtime for six checks |
+| Only the committed ones | 120 s | 122 s | pass, with 38 partial and no overtime |
+
+A small suite with a goal that no run can reach, and a billion declared runs, is `inconclusive` after 134 s at `--time 12s`. It passed before.
+
+**Cost.** The gate can take up to eleven times its `--time`, unless it is given `--overtime 0s`. In the second half, the extra shares now go to every check with a goal that no run reaches. The committed runs take 5.8 MB for 851 goals.
 
 **Tests.** `GoalTracesTest`, above all `aGoalThatNoRunHasEverReachedIsNoPassEvenAfterOvertime` and `aRareGoalIsFoundInOvertimeAndThenNeedsNone`. In `GateTest`, `anEditThatPutsAGoalOutOfReachHasNotPassed` and `norHasItInAFreshCheckoutWhateverRunsWereCommitted`.
 In `SecondJvmTest`, `norIsAHangAgainstTheClock` and `norALackOfProgressAgainstTheClock`.
