@@ -265,6 +265,18 @@ class BeyondTheMachineTest {
         .contains("ForkJoinTask.fork");
   }
 
+  /** The method is declared by a supertype of its receiver. */
+  private static Executor boundToASubtype() {
+    return Thread.ofVirtual()::start;
+  }
+
+  @Test
+  void aBoundMethodReferenceIsHarmlessUntilItIsCalled() {
+    Result result = doing(() -> boundToASubtype()).run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+    assertThat(violationOf(doing(() -> handTo(boundToASubtype()))).promise()).contains(".start");
+  }
+
   static final class Link {
     static final Link CHAIN =
         Stream.iterate(new Link(null), Link::new).skip(50_000).findFirst().orElseThrow();

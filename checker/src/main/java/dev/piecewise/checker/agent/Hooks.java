@@ -1,6 +1,7 @@
 package dev.piecewise.checker.agent;
 
 import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.LambdaConversionException;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
@@ -43,7 +44,13 @@ public abstract class Hooks {
       MethodType actual)
       throws LambdaConversionException, ReflectiveOperationException {
     MethodHandle watched = listener.onMethodReference(caller, target);
-    return LambdaMetafactory.metafactory(caller, name, factory, declared, watched, actual);
+    if (watched == target || factory.parameterCount() == 0) {
+      return LambdaMetafactory.metafactory(caller, name, factory, declared, watched, actual);
+    }
+    // A receiver may be of a subtype, but what a static method captures must be of its very type.
+    MethodType exact = factory.changeParameterType(0, watched.type().parameterType(0));
+    CallSite site = LambdaMetafactory.metafactory(caller, name, exact, declared, watched, actual);
+    return new ConstantCallSite(site.getTarget().asType(factory));
   }
 
   protected abstract Object onTrap(Object subject, Object detail, int trap);
