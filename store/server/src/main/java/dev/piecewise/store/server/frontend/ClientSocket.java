@@ -74,6 +74,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   /** How long the input is still read, and thrown away, after the last reply. */
   private static final int LINGER_SECONDS = 5;
 
+  private static final int MOST_WAITS_FOR_QUIET = 15;
+
   private static final RespReply WRONG_CHALLENGE =
       new RespReply.Problem("WRONGPASS the challenge is for another secret or another connection");
 
@@ -694,8 +696,20 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         && requestBacklog.isEmpty()) {
       answeringItself = true;
       ByteBuf last = tellsOfACut() ? Unpooled.wrappedBuffer(cut.line()) : Unpooled.EMPTY_BUFFER;
-      channel.writeAndFlush(last).addListener(_ -> hangUp());
+      int waits = isEvicted && !tellsOfACut() ? MOST_WAITS_FOR_QUIET : 0;
+      channel.writeAndFlush(last).addListener(_ -> hangUpWhenQuiet(waits));
     }
+  }
+
+  /** A client that is closed while it writes may send only a part of that again. */
+  private void hangUpWhenQuiet(int waitsLeft) {
+    if (waitsLeft == 0) {
+      hangUp();
+      return;
+    }
+    wroteAfterGoodbye = false;
+    Runnable again = () -> hangUpWhenQuiet(wroteAfterGoodbye ? waitsLeft - 1 : 0);
+    var _ = channel.eventLoop().schedule(again, OrderlyClose.QUIET_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /**

@@ -14,8 +14,8 @@ public final class OrderlyClose {
   public static final Duration EXTENDED_LIMIT = Duration.ofSeconds(60);
 
   static final long TICK_MILLIS = 25;
+  static final long QUIET_MILLIS = 100;
 
-  private static final long QUIET_MILLIS = 100;
   private static final long AWAITS_QUIET_MILLIS = 500;
   private static final long AWAITS_REPLIES_MILLIS = 1_000;
 

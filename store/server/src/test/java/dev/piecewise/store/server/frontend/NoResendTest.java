@@ -136,6 +136,24 @@ class NoResendTest {
     }
   }
 
+  /** B483. Lettuce runs a part of a transaction that it is writing as its connection ends. */
+  @Test
+  void anEvictedClientIsClosedOnlyOnceItHasStoppedWriting() {
+    var client = new VirtualClient();
+    client.send("MULTI");
+    client.channel.pipeline().fireUserEventTriggered(new ClientSocket.Evicted());
+    client.pass(10);
+    for (String next : List.of("EXEC", "MULTI", "DECR a", "INCR b", "EXEC")) {
+      client.send(next);
+      client.pass(80);
+      assertThat(client.channel.isOpen()).isTrue();
+    }
+    client.pass(200);
+
+    assertThat(client.channel.isOpen()).isFalse();
+    assertThat(client.replies).hasSize(2).last().asString().startsWith("-REFUSED");
+  }
+
   /** B482. */
   @Test
   void theRestOfAnEvictedTransactionIsReadOnlyWhileItsRepliesHaveRoom() throws IOException {
