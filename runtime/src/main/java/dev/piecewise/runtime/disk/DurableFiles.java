@@ -100,6 +100,21 @@ public final class DurableFiles {
     }
   }
 
+  /** Whether a folder exists, and its disk lacks the room for a {@link #probe}. */
+  public static boolean isFull(Path folder) {
+    File it = folder.toFile();
+    if (it.getTotalSpace() == 0 || it.getUsableSpace() >= PROBE_BYTES) {
+      return false;
+    }
+    // The superuser may have room that is not counted.
+    try {
+      probe(folder);
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   /** Says what went wrong with a file. Some exceptions say only which file it was. */
   public static String explain(Exception failure) {
     return switch (failure) {

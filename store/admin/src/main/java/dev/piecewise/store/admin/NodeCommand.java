@@ -256,6 +256,9 @@ public final class NodeCommand implements Callable<Integer> {
       Provisioning.awaitOwnName(httpAddress);
       HttpEndpoints.serve(httpAddress, config, current::get);
     }
+    if (!Provisioning.awaitRoom(data, ended::isDone)) {
+      return Exit.HELD;
+    }
     ClusterConfig approved =
         config.withConnectivity(listening.approve(config.connectivity(), self));
     approved.connectivity().nodeTls().ifPresent(CertificateWatch::start);

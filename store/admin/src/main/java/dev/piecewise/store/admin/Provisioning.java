@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.runtime.disk.DurableFiles;
 import dev.piecewise.runtime.net.Transport;
 import dev.piecewise.store.server.node.Address;
 import java.io.IOException;
@@ -50,6 +51,19 @@ final class Provisioning {
             Exit.BAD_INPUT, point + " is declared as a mount point, and is not mounted.");
       }
     }
+  }
+
+  /** Without a limit, as for a disk that fills later. Returns false if it was called off. */
+  static boolean awaitRoom(Path data, BooleanSupplier isCalledOff) throws InterruptedException {
+    for (int looks = 0; DurableFiles.isFull(data); looks++) {
+      if (looks == 0) {
+        log.warn("Waiting until the disk of {} has room.", data);
+      } else if (isCalledOff.getAsBoolean()) {
+        return false;
+      }
+      Thread.sleep(POLL);
+    }
+    return true;
   }
 
   private static boolean hasFiles(Path folder) {
