@@ -51,6 +51,9 @@ public final class BackupProtocol {
 
     /** As in the last read of changes that it has answered. */
     int feedTicks;
+
+    /** The number of that read's call. */
+    long lastRead;
   }
 
   /** The slots that one chain of pages covers: from the first up to the cursor {@code end}. */
@@ -65,6 +68,9 @@ public final class BackupProtocol {
 
   /** By the number of the call for the range's next page. */
   private final SortedMap<Long, Range> copying = new TreeMap<>();
+
+  /** For each shard that the cut has cited before it was read, the last call until then. */
+  private final SortedMap<Integer, Long> citedAfterCall = new TreeMap<>();
 
   private final ConsistentCut cut = new ConsistentCut();
   private Phase phase = Phase.SUBSCRIBING;
@@ -137,6 +143,7 @@ public final class BackupProtocol {
         }
         source.lastBatch = batches.isEmpty() ? after : batches.getLast().sequence();
         source.feedTicks = ((Backup.ReadChanges) call.query()).feedTicks();
+        source.lastRead = call.number();
         cut.add(after, batches, reply.position(), sink);
         call(call.slot(), changesAfter(source.lastBatch), atEnd);
       }
@@ -207,7 +214,7 @@ public final class BackupProtocol {
       phase = Phase.CUTTING;
       cut.limit();
     }
-    if (phase == Phase.CUTTING && cut.tryToClose(sink)) {
+    if (phase == Phase.CUTTING && cut.tryToClose(sink, this::isGone)) {
       phase = Phase.COMPLETING;
       sources.keySet().forEach(first -> call(first, new Backup.AwaitDecisions(), false));
     }
@@ -221,6 +228,12 @@ public final class BackupProtocol {
       phase = Phase.DONE;
       unanswered.clear();
     }
+  }
+
+  /** A forced recovery may have dropped a shard. Calls since its citation would have found it. */
+  private boolean isGone(int shard) {
+    long cited = citedAfterCall.computeIfAbsent(shard, _ -> lastNumber);
+    return sources.values().stream().allMatch(it -> it.lastRead > cited);
   }
 
   /** The feed begins only now, so that a backup which dies sooner leaves nothing behind. */

@@ -7,9 +7,11 @@ import dev.piecewise.store.participant.ShardRow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Chooses the transactions that a backup has.
@@ -80,8 +82,12 @@ final class ConsistentCut {
     stage = Stage.LIMITED;
   }
 
-  /** Takes what the cut depends on, and returns whether that closed it. */
-  boolean tryToClose(BackupSink sink) {
+  /**
+   * Takes what the cut depends on, and returns whether that closed it.
+   *
+   * @param isGone is asked about each shard that is cited and has not been read
+   */
+  boolean tryToClose(BackupSink sink, IntPredicate isGone) {
     if (heldBytes > MOST_HELD_BYTES) {
       logs.values().forEach(log -> require(log.origin.at(0, log.readThrough)));
     }
@@ -96,7 +102,12 @@ final class ConsistentCut {
       }
     }
     // A place under an earlier origin than the log's is from before the subscription.
-    if (!needed.keySet().stream().allMatch(origin -> logs.containsKey(origin.shard()))
+    List<Integer> awaited =
+        needed.keySet().stream()
+            .map(LogDependency::shard)
+            .filter(shard -> !logs.containsKey(shard) && !isGone.test(shard))
+            .toList();
+    if (!awaited.isEmpty()
         || logs.values().stream().anyMatch(log -> log.readThrough < neededOf(log))) {
       return false;
     }
