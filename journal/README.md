@@ -381,7 +381,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B238 | [A given-up majority served on](bug-238-given-up-majority.md) | Fixed, but for the second limit |
 | B239 | [After `recover`, a backup's cursor was accepted across a gap](bug-239-a-cursor-across-a-gap.md) | Fixed |
 | B240 | [Damage to a sole replica's last block was taken for a torn write](bug-240-a-sole-replicas-last-block.md) | Fixed |
-| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed |
+| B241 | [An interrupted recover gave ids up](bug-241-interrupted-recover.md) | Fixed, but for a lost witness and a restart before the generation |
 | B242 | [What `recover` gave up was not all listed](bug-242-lost-list.md) | Fixed for `TXN`s at version 2. Open for transactions without an id |
 | B243 | [Disks that go back to the last record](bug-243-the-last-record.md) | Open; no fix unless commits wait for the share |
 | B244 | [The Java client paid into another cluster](bug-244-java-client-pays-into-another-cluster.md) | Fixed |
@@ -395,7 +395,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B252 | [An orderly stop dropped replies](bug-252-stop-drops-replies.md) | Fixed |
 | B253 | [The safe settings were not safe](bug-253-safe-settings.md) | Settings replaced; the rest is B261 |
 | B254 | [An edit outlived its request](bug-254-edit-outlives-its-request.md) | Fixed |
-| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed, from version 2 on |
+| B255 | [A `SCAN` missed keys after a grant](bug-255-cursor-after-a-grant.md) | Fixed |
 | B256 | [A range started again](bug-256-range-starts-over.md) | Fixed |
 | B257 | [`keys` gave arbitrary keys](bug-257-keys-not-the-first.md) | Fixed |
 | B258 | [`DECLINED` named an operation that was not false](bug-258-large-receipts.md) | Fixed |
@@ -454,7 +454,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B311 | [An exit from a handler passed, and so did a static table](bug-311-exit-and-static-state.md) | Fixed |
 | B312 | [`SearchingValidator` failed a correct recording](bug-312-mapping-ignored.md) | Fixed |
 | B313 | [An endless timer crashed `check`, and an iterator got a false report](bug-313-endless-timer-and-iterator.md) | Fixed |
-| B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Fixed in part |
+| B314 | [The gate passes though checks missed their goals](bug-314-partial-gate.md) | Fixed |
 | B315 | [A link hid a missing volume](bug-315-link-into-a-missing-volume.md) | Fixed |
 | B316 | [Descriptions were silently misread](bug-316-misread-descriptions.md) | Fixed |
 | B317 | [The locale changed the cluster's identity](bug-317-locale-changes-the-identity.md) | Fixed |
@@ -521,17 +521,17 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B384, B385 | [The feed filled a disk, and the node stopped or exited](bug-384-the-feed-fills-the-disk.md) | Fixed |
 | B386 | [Without a witness, a round trip refuted a peer's report of a clone](bug-386-peers-refute-a-report.md) | Fixed |
 | B387 | [`conform` could blame a right read after a split](bug-387-conform-blames-a-right-read.md) | Fixed; the cause is inferred |
-| B388 | [A sole survivor in the middle of a copy has half a transfer](bug-388-half-a-copy-has-half-a-transfer.md) | Open |
-| B389 | [A restored cluster cannot list the transactions of its backup](bug-389-a-restore-has-no-history.md) | Open |
+| B388 | [A sole survivor in the middle of a copy had half a transfer](bug-388-half-a-copy-has-half-a-transfer.md) | Fixed, but for a copy that 0.1.0 began |
+| B389 | [A restored cluster could not list the transactions of its backup](bug-389-a-restore-has-no-history.md) | Fixed, unless eight or more particular shards are lost whole |
 | B395 | [A second restart hid that a disk was old](bug-395-a-second-restart-hides-an-old-disk.md) | Fixed |
 | B396 | [`witness FOLDER` revived originals that clones had replaced](bug-396-a-new-witness-revives-originals.md) | Fixed |
 | B397 | [One read that hung cut a node off from the witness](bug-397-one-hung-read-cuts-off-the-witness.md) | Fixed |
 | B398 | [Disks that were refilled without the directory could go back unnoticed](bug-398-unrecorded-disks-go-back.md) | Fixed |
-| B399 | [A restart without the share silenced a peer's report of a clone](bug-399-a-restart-silences-a-report.md) | Fixed, but for a clone with a lower serial that goes on record late |
+| B399 | [A restart without the share silenced a peer's report of a clone](bug-399-a-restart-silences-a-report.md) | Fixed |
 | B400 | [`witness FOLDER` revived originals that had no lease](bug-400-a-witness-behind-a-cut.md) | Fixed |
 | B402 | [redis-py was left blocked behind its own replies](bug-402-blocked-behind-its-replies.md) | Fixed |
 | B403 | [The rest of a refused `MULTI` ran as single commands](bug-403-half-a-refused-multi.md) | Fixed |
-| B404 | [The Java client's `keys` threw during an upgrade](bug-404-keys-during-an-upgrade.md) | Fixed, but for scans of many pages |
+| B404 | [The Java client's `keys` threw during an upgrade](bug-404-keys-during-an-upgrade.md) | Fixed |
 | B405 | [An eviction made Lettuce run half a MULTI](bug-405-eviction-runs-half-a-multi.md) | Fixed |
 | B406 | [One paused program had the replies of all other libraries refused](bug-406-stalled-readers-block-the-others.md) | Fixed, within the node's memory |
 | B409 | [With slow disks on all members, a shard refused its reads](bug-409-slow-disks-refuse-reads.md) | Fixed |
@@ -544,7 +544,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B418 | [The audit read nothing back after a breakdown](bug-418-a-breakdown-hid-a-loss.md) | Fixed |
 | B423 | [A read showed half of a committed wide transaction](bug-423-a-read-passes-an-announced-commit.md) | Fixed |
 | B428 | [A no that was never committed hid a transaction from `recover`](bug-428-an-uncommitted-no.md) | Fixed |
-| B429 | [A yes that was never committed makes `recover` apply half a transaction](bug-429-an-uncommitted-yes.md) | Open |
+| B429 | [A yes that was never committed made `recover` apply half a transaction](bug-429-an-uncommitted-yes.md) | Fixed |
 | B430 | [A leader whose disk hung made itself indispensable](bug-430-a-hung-leader-changes-members.md) | Fixed |
 | B431 | [Slow disks counted as hung](bug-431-slow-disks-count-as-hung.md) | Fixed |
 | B432 | [A suspect leader skipped the comparison of logs](bug-432-a-suspect-leader-skips-the-comparison.md) | Fixed |
@@ -570,3 +570,23 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B459 | [The gate passed though a kept run wrote a static field](bug-459-kept-run-writes-a-static.md) | Fixed |
 | B460 | [A partial sample hid that the runs to goals were missing](bug-460-empty-folder-of-goals.md) | Fixed |
 | B461 | [A kept run blamed code beyond the bounds of its stage](bug-461-kept-run-beyond-its-stage.md) | Fixed |
+| B466 | [A copy of an inexact table passed for exact](bug-466-a-copy-of-a-copy-passes-for-exact.md) | Fixed |
+| B467 | [A shard on its former folders waited unexplained, and `recover` said that it had lost nothing](bug-467-former-folders-return.md) | Fixed |
+| B470 | [A later start hid a clone's from the peer that had seen it](bug-470-a-later-start-hides-a-clone.md) | Fixed |
+| B471 | [A process on a copied folder never missed a start](bug-471-a-copied-folder-misses-no-start.md) | Fixed |
+| B472 | [`status` advised bringing back a witness that was there](bug-472-advice-for-a-stale-record.md) | Fixed |
+| B474 | [State in a static `ThreadLocal`, and in most of the JDK's classes, passed unseen](bug-474-static-thread-local.md) | Fixed |
+| B475 | [A kept run vouched for a goal though it broke the model or a step rule](bug-475-kept-run-without-model.md) | Fixed |
+| B476 | [`check` printed an error of `find` after an edit](bug-476-launcher-prints-an-error-of-find.md) | Fixed |
+| B477 | [Two lengthy checks outgrew their test's memory](bug-477-lengthy-checks-outgrew-their-memory.md) | Open |
+| B478 | [The agent broke a method reference that was bound to a subtype](bug-478-bound-method-reference.md) | Fixed |
+| B480 | [Setting a user again, unchanged, ended its logins](bug-480-reset-ends-logins.md) | Fixed |
+| B481 | [At the limit of rules, a command could not be taken away](bug-481-no-room-to-revoke.md) | Fixed |
+| B482 | [An evicted client was read on though it took no reply](bug-482-evicted-client-is-read-without-end.md) | Fixed |
+| B483 | [The close after an eviction made Lettuce run half of its next MULTI](bug-483-close-after-an-eviction.md) | Fixed, but for a client that never pauses |
+| B486 | [`redis.asyncio` ran a large pipeline's writes up to eleven times](bug-486-asyncio-pipeline-runs-again.md) | Fixed, but for a slow network or client |
+| B487 | [A refused keep-alive made Redisson pay twice](bug-487-a-refused-keep-alive.md) | Fixed |
+| B488 | [A backup that failed at its last file blocked its folder](bug-488-a-failed-backup-blocks-its-folder.md) | Fixed |
+| B489 | [A node that is starved of CPU answers Redisson too late](bug-489-late-replies-under-overload.md) | Open |
+| B490 | [A node that started on a full disk ended](bug-490-a-start-on-a-full-disk.md) | Fixed |
+| B491 | [A backup waited for good for a shard that `recover` had dropped](bug-491-a-backup-waits-for-a-dropped-shard.md) | Fixed |

@@ -58,3 +58,9 @@ Higher rates, and a single replica, were not timed.
 | [Clients' timers](bug-249-pipeline-outlasts-its-timer.md) | The tail of a slow pipeline from Redisson or go-redis is refused |
 | [Users](bug-263-late-grant.md) | Cluster version 2. A starting node refuses until it knows the users, in an open cluster too |
 | [A hung disk](bug-287-a-hung-disk-keeps-its-vote.md) | A shard with two such members refuses reads too |
+| [Undoing a copy](bug-388-half-a-copy-has-half-a-transfer.md) | A replica that had rows needs room for them twice while it copies |
+| [Restored ids](bug-389-a-restore-has-no-history.md) | Eight shards or more, and one on each node, store every restored id |
+| [Uncommitted votes](bug-429-an-uncommitted-yes.md) | One more row for each part that aborts after a yes |
+| [`redis.asyncio`](bug-486-asyncio-pipeline-runs-again.md) | A full node cuts redis-py's largest bulk loads |
+| [Cursors at version 1](bug-255-cursor-after-a-grant.md) | Until `upgrade`, a restricted user's scan must stay on one node |
+| [The gate's goals](bug-314-partial-gate.md) | The gate can take eleven times its `--time`. The repository holds 6 MB of runs |
