@@ -17,7 +17,7 @@ Their attempts are made up, with stamp 0. Every restored shard begins with that 
 | Listing only the ids whose own slots are lost | The first attempt. A transfer whose payee was lost stayed unlisted |
 | Counting every surviving table as having the restored rows | Also in the first attempt. A child that goes back to before its copy has none |
 
-**Cost.** Each of those shards, and each child of one, stores every restored id for as long as ids are kept. Each founder reads all of the backup's ids. When a shard is lost whole, every restored id is marked `UNCERTAIN`, also those that never touched it, and `recover` takes longer by that. None of this was measured.
+**Cost.** Each of those shards, and each child of one, stores every restored id for as long as ids are kept. Each founder reads all of the backup's ids. When a shard is lost whole, every restored id is marked `UNCERTAIN`, also those that never touched it, and `recover` takes longer by that. An independent test restored 300,000 ids and lost one of eight shards: `recover` took 91 s on busy cores. At that pace, some 12 million ids need a longer `--timeout` than the default hour.
 
 **Tests.** `UncertainOutcomeTest.aRestoredTransferIsListedOnceItsIdOrKeyIsLost` and `LossesTest.restoredIdsMayBeLostInAnySlotAndMakeRoomForOthers`.
 

@@ -1097,11 +1097,24 @@ Independent tests read the changed tests of each group. All were as strict or st
 | `CursorCipherTest` ran only with the cursors' own key | Weaker for version 1. Two of its three checks run in both modes again; the whole scan of a crowded slot does not |
 | B416 takes C2 from every test that has more nodes than cores | Within the rule, since the launcher changed and the tests got their limits back. It does change their timing |
 
+## The fixes of B466 and later
+
+An independent test read every change to an existing test, check or rule since c8e0243c, up to b96a1857. None hides a failing fault test. All were as strict or stricter, but for these.
+
+| Change | Judgement |
+|---|---|
+| `TableRules` held a chunk to its rule only if the step deleted a range | Slightly weaker |
+| `SurvivorInMidCopyTest` passed if the copy won its race | Weaker in reach than the script that it replaced |
+| `ClientAccessTest` expected `reset` to end logins though the password stayed | Reversed on purpose (B480). That was promised only for `off` and `DELUSER` |
+| `ClientTimerTest` expected 4,000 refusals within 4.5 s, and now a cut within 2.5 s | Reversed on purpose (B486). Stricter in time, at a cost in availability |
+| A case of `MissedStartsTest` asserted the rest of B399 | Replaced by a stricter one |
+| Four cases of `GoalTracesTest` and `GateTest` expected a pass with a goal that cannot be reached | That was B314. They have the same assertions on a rare goal, or expect no pass |
+| `NodeMessagesTest` exempts `RetractVote` | As strict for the old messages. No check delivers the new one |
+| The scripts of B429 and B255 are deleted | `UncertainOutcomeTest` demands more, on another scene. Only a unit test replaces the second |
+
+It also read some older changes. `lease.earlier-clone`, which had been narrowed after it failed, has its full form again, and the system is fixed. `CursorCipherTest` scans a crowded slot at both versions again, with a fixed secret.
+`store.electors.aimed-anew` had come to pass whenever the move's aim left out a survivor. It now demands in that case a leader whose voters are all trusted, which is a fair replacement. `DrivenGroup` and `OrderlyCloseTest` are as strict.
+
 ## Not yet reviewed
 
-The new check `lease.earlier-clone` failed in its first form, and was narrowed to a clone that is on record before the process starts. It has its full form again, and the system is fixed. The case of `MissedStartsTest` that asserted the bug is replaced.
-
-`OrderlyCloseTest` demands a clean close of a short pipeline of redis-py only after 5 s of silence (B372). That is stricter for safety, and `-INDOUBT` comes more often. The review's own changes have had no second reader either.
-
-`store.electors.aimed-anew` passed whenever the move's aim left out a survivor. It now demands in that case a leader whose voters are all trusted. Its search is the same.
-`DrivenGroup` can have spare nodes, and can boot a replica with a given listing.
+The changes to tests after b96a1857.
