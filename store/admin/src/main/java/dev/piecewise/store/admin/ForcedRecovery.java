@@ -48,7 +48,7 @@ final class ForcedRecovery {
     LATEST_WRITES,
     /** Its only survivor was part of the way through a copy, and goes back to before that. */
     WRITES_SINCE_COPY,
-    /** The same, but release 0.1.0 began the copy, so it cannot be undone. */
+    /** The same, but the copy is kept: by choice, or because release 0.1.0 began it. */
     PARTS_OF_WRITES,
     EVERYTHING
   }
@@ -71,6 +71,7 @@ final class ForcedRecovery {
   private final Survivors survivors;
   private final GenerationChange generation;
   private final List<Integer> lost;
+  private final Optional<UnfinishedCopies> choice;
   private final Instant deadline;
   private final Listener listener;
   private final Losses losses;
@@ -104,6 +105,8 @@ final class ForcedRecovery {
 
   private boolean membersRestored;
 
+  private boolean choiceIsMissing;
+
   /** By their words, the declarations that have had no outcome yet. */
   private final Map<List<?>, ChangeSubmission> declarations = new HashMap<>();
 
@@ -111,12 +114,14 @@ final class ForcedRecovery {
       Survivors survivors,
       GenerationChange generation,
       List<Integer> lost,
+      Optional<UnfinishedCopies> choice,
       Instant deadline,
       Listener listener) {
     this.cluster = survivors.cluster();
     this.survivors = survivors;
     this.generation = generation;
     this.lost = lost;
+    this.choice = choice;
     this.deadline = deadline;
     this.listener = listener;
     losses =
@@ -206,8 +211,11 @@ final class ForcedRecovery {
   void lookAgain() throws InterruptedException {
     try {
       round();
-    } catch (Exit _) {
+    } catch (Exit exit) {
       // Nothing is forced unless every survivor answers, but reconciliation needs only one.
+      if (choiceIsMissing) {
+        throw exit;
+      }
     }
   }
 
@@ -250,6 +258,9 @@ final class ForcedRecovery {
         survivorsIn(newest).stream().filter(it -> !it.isServing()).toList();
     trackElections(leaderless);
     leaderless.forEach(this::requireOneHistory);
+    if (!areCopiesSettled(leaderless)) {
+      return Optional.of("the unfinished copies to be settled");
+    }
     if (!leaderless.isEmpty() && leaderless.getFirst().group().group() == ReplicaGroup.DIRECTORY) {
       recoverDirectory(leaderless.getFirst(), newest);
       return Optional.of("the directory to elect a leader");
@@ -279,6 +290,31 @@ final class ForcedRecovery {
     return leaderless.isEmpty()
         ? Optional.empty()
         : Optional.of("shards " + leaderless.stream().map(it -> it.group().group()).toList());
+  }
+
+  /**
+   * Whether forcing would now do with every unfinished copy what the operator has chosen. Without a
+   * choice no further step is taken, so that the lost nodes can still be brought back.
+   */
+  private boolean areCopiesSettled(List<SurvivingReplicas> leaderless) throws InterruptedException {
+    List<SurvivingReplicas> unsettled =
+        leaderless.stream()
+            .filter(it -> !it.mayRecoverByItself() && areAllSeen(it))
+            .filter(it -> !it.unfinishedCopies().isEmpty())
+            .toList();
+    if (unsettled.isEmpty() || choice.equals(Optional.of(UnfinishedCopies.UNDO))) {
+      return true;
+    } else if (!unsettled.stream().allMatch(this::isDue)) {
+      return false;
+    } else if (choice.isEmpty()) {
+      choiceIsMissing = true;
+      throw UnfinishedCopies.refusal(unsettled);
+    } else if (mayGiveUp()) {
+      unsettled.stream()
+          .flatMap(it -> it.unfinishedCopies().stream())
+          .forEach(log -> ask(log.node(), List.of("KEEP", log.group()), List.of()));
+    }
+    return false;
   }
 
   /**
@@ -561,10 +597,12 @@ final class ForcedRecovery {
 
   private boolean isDue(SurvivingReplicas replicas) {
     Instant since = leaderlessSince.get(replicas.group().group());
-    boolean allSeen =
-        replicas.group().hosts().stream()
-            .allMatch(node -> !states.containsKey(node) || replicas.nodes().contains(node));
-    return hasHadAFairTry(since) && allSeen && replicas.best().isPresent();
+    return hasHadAFairTry(since) && areAllSeen(replicas) && replicas.best().isPresent();
+  }
+
+  private boolean areAllSeen(SurvivingReplicas replicas) {
+    return replicas.group().hosts().stream()
+        .allMatch(node -> !states.containsKey(node) || replicas.nodes().contains(node));
   }
 
   private void force(SurvivingReplicas replicas) {

@@ -48,6 +48,15 @@ public final class RecoverCommand implements Callable<Integer> {
   private boolean accepted;
 
   @Option(
+      names = "--unfinished-copies",
+      paramLabel = "keep|undo",
+      description =
+          "For a shard of which only an unfinished copy survives. keep may leave a transaction"
+              + " half applied and unlisted. undo erases what was copied, which may be all of the"
+              + " shard. Without this, recover stops at such a shard.")
+  private UnfinishedCopies unfinishedCopies;
+
+  @Option(
       names = "--witness",
       paramLabel = "FOLDER",
       description =
@@ -142,7 +151,9 @@ public final class RecoverCommand implements Callable<Integer> {
           }
         };
     var generation = new GenerationChange(survivors, newWitness(cluster), say);
-    var recovery = new ForcedRecovery(survivors, generation, lost, deadline, listener);
+    var recovery =
+        new ForcedRecovery(
+            survivors, generation, lost, Optional.ofNullable(unfinishedCopies), deadline, listener);
     recovery.run();
     Optional<LocalCluster> local = target.local();
     for (int node : lost) {
@@ -175,7 +186,7 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private int printEarlierRuns(Survivors survivors) {
-    if (accepted || !lost.isEmpty() || witness != null) {
+    if (accepted || !lost.isEmpty() || witness != null || unfinishedCopies != null) {
       throw new Exit(Exit.BAD_INPUT, "--list recovers nothing, so give it alone.");
     }
     List<StoredReport.Run> runs = StoredReport.readAll(survivors);

@@ -1,5 +1,6 @@
 package dev.piecewise.store.admin;
 
+import dev.piecewise.store.contracts.placement.ReplicaGroup;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
 import dev.piecewise.store.server.node.RecoveryState.ReplicaLog;
@@ -26,7 +27,8 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
   private static final Comparator<ReplicaLog> BY_WHAT_IS_KEPT =
       Comparator.comparing(
               (ReplicaLog log) -> Objects.requireNonNullElse(log.beforeCopy(), reach(log)))
-          .thenComparing(SurvivingReplicas::isTorn);
+          .thenComparing(SurvivingReplicas::isTorn)
+          .thenComparing(ReplicaLog::copiedTo);
 
   SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs) {
     this(group, logs, false);
@@ -164,12 +166,21 @@ record SurvivingReplicas(GroupHosts group, List<ReplicaLog> logs, boolean missed
   private Optional<ReplicaLog> bestOfOneHistory() {
     List<ReplicaLog> exact = logs.stream().filter(log -> !isTorn(log)).toList();
     Optional<ReplicaLog> furthest = furthest();
-    return furthest.filter(SurvivingReplicas::isTorn).isEmpty()
+    return exact.size() == logs.size()
+            || furthest.filter(log -> !isTorn(log) && reach(log) > 0).isPresent()
         ? furthest
         : new SurvivingReplicas(group, exact)
             .furthest()
             .filter(log -> reach(log) > 0)
             .or(() -> logs.stream().max(BY_WHAT_IS_KEPT));
+  }
+
+  /** If it has no exact replica to go on from, those whose copies can be either undone or kept. */
+  List<ReplicaLog> unfinishedCopies() {
+    boolean holdsData = group.slots() != null || group.group() == ReplicaGroup.DIRECTORY;
+    return holdsData && best().filter(SurvivingReplicas::isTorn).isPresent()
+        ? logs.stream().filter(log -> isTorn(log) && log.beforeCopy() != null).toList()
+        : List.of();
   }
 
   /** Whether it has copied rows that its log does not reach. Only the last resort may be such. */

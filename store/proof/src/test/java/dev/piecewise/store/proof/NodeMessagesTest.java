@@ -20,6 +20,7 @@ import dev.piecewise.store.placement.DirectoryProtocol;
 import dev.piecewise.store.replication.Raft;
 import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.node.NodeWiring;
+import dev.piecewise.store.table.SnapshotTransfer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,7 @@ class NodeMessagesTest {
           Raft.EvictDiverged.class,
           Raft.HistoryMismatch.class,
           Table.Torn.class,
+          SnapshotTransfer.KeepCopy.class,
           Reconciliation.NoteLoss.class,
           Reconciliation.Poll.class,
           Reconciliation.RetractVote.class,

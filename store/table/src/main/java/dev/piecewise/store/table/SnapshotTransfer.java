@@ -16,6 +16,9 @@ public sealed interface SnapshotTransfer {
   /** Asks for the rows from a key on, of a table that has applied {@code atLeast} commands. */
   record ChunkRequest(int copier, Bytes from, long atLeast) implements SnapshotTransfer {}
 
+  /** From an operator: a forced restart is to keep the copied rows, though they are not exact. */
+  record KeepCopy() implements SnapshotTransfer {}
+
   /**
    * All the rows from {@code from} up to but not including {@code to}, of a table at a position,
    * where the command has that stamp. If that table is not exact, its {@link

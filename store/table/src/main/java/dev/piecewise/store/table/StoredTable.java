@@ -146,6 +146,10 @@ public final class StoredTable {
     disk.write(changes, new Disk.Put(COPIED_KEY, exactFrom));
   }
 
+  void discardImage(Disk disk) {
+    disk.write(beforeImage.discardedAfter(List.of()));
+  }
+
   void erase(Disk disk) {
     disk.write(List.of(new Disk.DeleteRange(Bytes.EMPTY, Table.END.concat(Table.END))));
     position = 0;

@@ -53,6 +53,9 @@ public final class TableReplica implements Machine<Object> {
   /** Reminds to go on undoing a copy, before a skip to a position. The log is silent meanwhile. */
   record PageUndone(long position, Bytes next) {}
 
+  /** Reminds that no crash brings the image back. */
+  record ImageDiscarded() {}
+
   /** Reminds that a retired replica's rows are durably gone. */
   record Erased() {}
 
@@ -68,6 +71,9 @@ public final class TableReplica implements Machine<Object> {
 
   /** Null unless a copy was given up, and the table has not changed since. */
   private SnapshotReceiver.Progress abandoned;
+
+  /** Null, or the position of an image that is discarded but that a crash would bring back. */
+  private Long discarding;
 
   /** From {@link Log.Closing} on, it only waits to be erased. */
   private boolean closing;
@@ -91,7 +97,7 @@ public final class TableReplica implements Machine<Object> {
         tableLeader != null,
         snapshotReceiver != null,
         table.exactFrom(),
-        table.positionBeforeCopy());
+        discarding != null ? discarding : table.positionBeforeCopy());
   }
 
   @Override
@@ -114,6 +120,7 @@ public final class TableReplica implements Machine<Object> {
       }
       case Log.Notice notice -> heed(notice, context);
       case SnapshotTransfer.ChunkRequest chunkRequest -> sendChunk(chunkRequest, context);
+      case SnapshotTransfer.KeepCopy() -> keepCopy(context);
       case SnapshotTransfer.Chunk chunk -> {
         if (snapshotReceiver != null && snapshotReceiver.take(chunk, table, context)) {
           context.mark("table copied");
@@ -139,6 +146,7 @@ public final class TableReplica implements Machine<Object> {
       }
       case SnapshotReceiver.Overdue() -> snapshotReceiver.ask(context);
       case SnapshotReceiver.BurstDue() -> snapshotReceiver.onBurstDue(context);
+      case ImageDiscarded() -> discarding = null;
       case ReadyToOpen() -> open(context);
       case PageUndone(long position, Bytes next) -> restartAt(position, next, context);
       case TableLeader.Prefetched(var read) -> {
@@ -179,6 +187,14 @@ public final class TableReplica implements Machine<Object> {
         abandoned = null;
         snapshotReceiver.ask(context);
       }
+    }
+  }
+
+  private void keepCopy(Context context) {
+    if (table.positionBeforeCopy() != null) {
+      discarding = table.positionBeforeCopy();
+      table.discardImage(context.disk());
+      context.disk().sync(new ImageDiscarded());
     }
   }
 

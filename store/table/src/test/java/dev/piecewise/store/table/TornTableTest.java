@@ -141,6 +141,22 @@ class TornTableTest {
     assertThat(replica.scan(Bytes.EMPTY, Table.END, 100)).isEqualTo(before);
   }
 
+  /** B468. */
+  @Test
+  void aCopyThatIsKeptIsNotUndone() {
+    var replica = new DrivenReplica(1, SETTINGS);
+    finishAnInexactCopy(replica);
+    var copied = replica.scan(Bytes.EMPTY, Table.TORN, 100);
+
+    replica.receive(new SnapshotTransfer.KeepCopy());
+    assertThat(replica.status().beforeCopy()).isNull();
+    replica.restart();
+    replica.receive(new Log.SkipTo(1_000));
+
+    assertThat(replica.scan(Bytes.EMPTY, Table.TORN, 100)).isNotEmpty().isEqualTo(copied);
+    assertThat(replica.get(Table.TORN)).isNotNull();
+  }
+
   /** B466. */
   @Test
   void theCopyOfAnInexactTableIsNotTakenForExact() {

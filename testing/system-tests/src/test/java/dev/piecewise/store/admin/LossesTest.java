@@ -296,6 +296,7 @@ class LossesTest {
                 RecoveryHistory.NONE,
                 null,
                 List.of(),
-                null)));
+                null,
+                0)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.admin.ForcedRecovery.Loss;
 import dev.piecewise.store.contracts.log.RecoveryPoint;
+import dev.piecewise.store.contracts.shard.SlotRange;
 import dev.piecewise.store.replication.RecoveryHistory;
 import dev.piecewise.store.server.node.RecoveryState.GroupHosts;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
@@ -62,7 +63,39 @@ class SurvivingReplicasTest {
     assertThat(both.loss()).isEqualTo(Loss.WRITES_SINCE_COPY);
   }
 
+  /** B468. */
+  @Test
+  void thereIsAChoiceOnlyIfNoExactReplicaHasAnything() {
+    var hosts = new GroupHosts(0, OLD, SlotRange.ALL);
+    var copy = inMidCopy(1, 0, 0L);
+    var blank = replica(0, 0, 0, null, 0);
+
+    assertThat(new SurvivingReplicas(hosts, List.of(blank, copy)).unfinishedCopies())
+        .containsExactly(copy);
+    assertThat(
+            new SurvivingReplicas(hosts, List.of(replica(0, 3, 0, null, 0), copy))
+                .unfinishedCopies())
+        .isEmpty();
+    assertThat(new SurvivingReplicas(hosts, List.of(inMidCopy(1, 0, null))).unfinishedCopies())
+        .isEmpty();
+  }
+
+  @Test
+  void ofCopiesThatAreKeptTheOneThatHasMostIsTaken() {
+    var begun = replica(0, 0, 20, null, 1);
+    var further = replica(1, 0, 20, null, 2);
+    var finished = inMidCopy(2, 15, null);
+
+    assertThat(survivors(begun, further).best()).contains(further);
+    assertThat(survivors(begun, further, finished).best()).contains(finished);
+  }
+
   private static ReplicaLog inMidCopy(int node, long applied, Long beforeCopy) {
+    return replica(node, applied, 20, beforeCopy, 0);
+  }
+
+  private static ReplicaLog replica(
+      int node, long applied, long exactFrom, Long beforeCopy, long copiedTo) {
     return new ReplicaLog(
         0,
         node,
@@ -80,12 +113,13 @@ class SurvivingReplicasTest {
         0,
         applied,
         applied,
-        20,
+        exactFrom,
         beforeCopy,
         RecoveryHistory.NONE,
         null,
         List.of(),
-        null);
+        null,
+        copiedTo);
   }
 
   @Test
@@ -113,7 +147,8 @@ class SurvivingReplicasTest {
             RecoveryHistory.NONE,
             null,
             List.of(),
-            null);
+            null,
+            0);
     var table =
         new ReplicaLog(
             0,
@@ -137,7 +172,8 @@ class SurvivingReplicasTest {
             RecoveryHistory.NONE,
             null,
             List.of(),
-            null);
+            null,
+            0);
 
     assertThat(new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(deposed, table)).best())
         .contains(table);
@@ -168,7 +204,8 @@ class SurvivingReplicasTest {
             RecoveryHistory.NONE,
             null,
             List.of(),
-            null);
+            null,
+            0);
 
     assertThat(
             new SurvivingReplicas(new GroupHosts(0, OLD, null), List.of(alone))
@@ -261,7 +298,8 @@ class SurvivingReplicasTest {
         RecoveryHistory.NONE,
         null,
         List.of(shard),
-        null);
+        null,
+        0);
   }
 
   private static SurvivingReplicas survivors(ReplicaLog... logs) {
@@ -291,7 +329,8 @@ class SurvivingReplicasTest {
         new RecoveryHistory(List.of(recoveryPoint)),
         recoveryPoint,
         List.of(),
-        null);
+        null,
+        0);
   }
 
   /** Only node 0 has the latest entry, which names these members. */
@@ -325,6 +364,7 @@ class SurvivingReplicasTest {
         RecoveryHistory.NONE,
         null,
         List.of(),
-        null);
+        null,
+        0);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.audit.faults.Snapshot;
 import dev.piecewise.cli.TestCluster;
+import dev.piecewise.cli.Verb;
 import dev.piecewise.store.client.Client;
 import dev.piecewise.store.client.Reply;
 import dev.piecewise.store.server.node.Json;
@@ -19,7 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** B388. By its slot, the filler is copied after the payer {@code b} and before the payee. */
+/**
+ * B388 and B468. By its slot, the filler is copied after the payer {@code b} and before the payee.
+ */
 class SurvivorInMidCopyTest {
   private static final Reply OK = new Reply.Status("OK");
   private static final int PAGE_KEYS = 500;
@@ -33,8 +36,64 @@ class SurvivorInMidCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTransferIsWholeOrAbsent(boolean beganBlank) throws Exception {
-    try (var cluster = TestCluster.start(dir, 3, 1, "--repair-after=3600", "--save-every=1");
-        Client client = cluster.connect(0)) {
+    try (var cluster = start()) {
+      loseTheOthersInMidCopy(cluster, beganBlank);
+
+      String said = recover(cluster, "--unfinished-copies=undo").succeeds().out();
+
+      try (Client later = cluster.connect(2)) {
+        Reply balances = insist(later, "MGET", "a", "b");
+        if (said.contains("copy is undone")) {
+          assertThat(balances).isEqualTo(bulks("0", "100"));
+          assertThat(insist(later, "DBSIZE"))
+              .isEqualTo(new Reply.Numeral(2 + OLD_PAGES * PAGE_KEYS));
+        } else if (beganBlank
+            && said.contains("Shard 0 restarts from node 2, on nodes [2]: no replica")) {
+          assertThat(insist(later, "DBSIZE")).isEqualTo(new Reply.Numeral(0));
+        } else {
+          // The copy has won the race.
+          assertThat(balances).as(said).isEqualTo(bulks("30", "70"));
+        }
+        System.out.println(said);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingIsErasedWithoutAChoiceAndTheCopyCanBeKept(boolean beganBlank) throws Exception {
+    try (var cluster = start()) {
+      loseTheOthersInMidCopy(cluster, beganBlank);
+
+      Verb run = recover(cluster);
+      RecoveryState.ReplicaLog log = logOf(cluster, 2);
+      // Otherwise the copy has won the race.
+      if (run.exitCode() != Exit.HELD) {
+        run.isRefused(beganBlank ? "shard 0 (undo leaves it EMPTY)" : "shard 0 (undo loses all");
+        assertThat(run.out()).doesNotContain("restarts");
+        assertThat(log.beforeCopy()).isNotNull();
+        assertThat(log.copiedTo() > 0).isEqualTo(log.applied() == 0);
+        run = recover(cluster, "--unfinished-copies=keep").succeeds();
+        assertThat(run.out()).contains("some of its keys are newer than others", "UNKNOWN");
+      }
+
+      try (Client later = cluster.connect(2)) {
+        assertThat(insist(later, "GET", "b")).as(run.out()).isEqualTo(new Reply.Bulk("70"));
+      }
+      System.out.println(run.out());
+    }
+  }
+
+  private TestCluster start() throws Exception {
+    return TestCluster.start(dir, 3, 1, "--repair-after=3600", "--save-every=1");
+  }
+
+  private static Verb recover(TestCluster cluster, Object... flags) {
+    return cluster.run("recover", "--lost", "0,1", "--accept-data-loss", flags);
+  }
+
+  private void loseTheOthersInMidCopy(TestCluster cluster, boolean beganBlank) throws Exception {
+    try (Client client = cluster.connect(0)) {
       assertThat(insist(client, "MSET", "b", "100", "a", "0")).isEqualTo(OK);
       fill(client, OLD_PAGES);
       long opened = logOf(cluster, 0).stored();
@@ -65,24 +124,6 @@ class SurvivorInMidCopyTest {
               cluster.marks("table copy throttled", 2) >= BURSTS_TO_THE_PAYER
                   || logOf(cluster, 2).applied() > paid);
       List.of(0, 1).forEach(cluster::kill);
-
-      String said = cluster.run("recover", "--lost", "0,1", "--accept-data-loss").succeeds().out();
-
-      try (Client later = cluster.connect(2)) {
-        Reply balances = insist(later, "MGET", "a", "b");
-        if (said.contains("copy is undone")) {
-          assertThat(balances).isEqualTo(bulks("0", "100"));
-          assertThat(insist(later, "DBSIZE"))
-              .isEqualTo(new Reply.Numeral(2 + OLD_PAGES * PAGE_KEYS));
-        } else if (beganBlank
-            && said.contains("Shard 0 restarts from node 2, on nodes [2]: no replica")) {
-          assertThat(insist(later, "DBSIZE")).isEqualTo(new Reply.Numeral(0));
-        } else {
-          // The copy has won the race.
-          assertThat(balances).as(said).isEqualTo(bulks("30", "70"));
-        }
-        System.out.println(said);
-      }
     }
   }
 

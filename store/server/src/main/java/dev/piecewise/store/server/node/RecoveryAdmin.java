@@ -22,7 +22,9 @@ import dev.piecewise.store.placement.NodeAgent;
 import dev.piecewise.store.replication.Replica;
 import dev.piecewise.store.replication.ReplicaStatus;
 import dev.piecewise.store.server.node.RecoveryState.OpenSplit;
+import dev.piecewise.store.table.SnapshotTransfer;
 import dev.piecewise.store.table.TableReplica;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -57,6 +59,7 @@ import org.slf4j.LoggerFactory;
  * PIECEWISE RECOVER LOST node…
  * PIECEWISE RECOVER SPLIT parent epoch
  * PIECEWISE RECOVER DIRECTORY epoch node…
+ * PIECEWISE RECOVER KEEP group
  * PIECEWISE RECOVER FORCE|SALVAGE group term stored highest node…
  * </pre>
  */
@@ -114,6 +117,10 @@ record RecoveryAdmin(Node node, Topology founding) {
           new DirectoryProtocol.ReplaceDirectory(Long.parseLong(words.get(1)), idsFrom(2, words));
       LOG.warn("An operator puts the lost directory on nodes {}.", order.members());
       node.send(DirectoryProtocol.HOST.at(node.id()), order);
+    } else if (step.equals("KEEP") && words.size() == 2) {
+      String name = ReplicaGroup.nameOf(Integer.parseInt(words.get(1)));
+      LOG.warn("An operator keeps the unfinished copy of group {}.", name);
+      node.send(SnapshotTransfer.PEER.at(node.id(), name), new SnapshotTransfer.KeepCopy());
     } else if ((step.equals("FORCE") || step.equals("SALVAGE")) && words.size() > 5) {
       var order =
           new Log.ForceRestart(
@@ -125,7 +132,7 @@ record RecoveryAdmin(Node node, Topology founding) {
     } else {
       throw new IllegalArgumentException(
           "RECOVER takes WAITING, LOG, ROWS, LOSS, RETRACT, UNCERTAIN, DISTRUST, OPEN, CHART, LOST,"
-              + " SPLIT, DIRECTORY, FORCE or SALVAGE");
+              + " SPLIT, DIRECTORY, KEEP, FORCE or SALVAGE");
     }
     return state();
   }
@@ -341,14 +348,31 @@ record RecoveryAdmin(Node node, Topology founding) {
     var address = Log.REPLICA.at(node.id(), ReplicaGroup.nameOf(group));
     return node.inspect(address, Replica.class, Replica::status)
         .thenCombine(
-            node.inspect(address.as(Table.REPLICA), TableReplica.class, TableReplica::status),
-            (log, table) -> Optional.of(describe(group, log, table)))
+            node.inspectDisk(address.as(Table.REPLICA), TableReplica.class, TableLook::of),
+            (log, table) -> Optional.of(describe(group, log, table.status(), table.copiedTo())))
         .exceptionally(_ -> Optional.empty())
         .join();
   }
 
+  private record TableLook(TableReplica.Status status, long copiedTo) {
+    /** Rows are copied in order, so it finds the first seven bytes of the last key, bit by bit. */
+    static TableLook of(TableReplica table, Disk disk) {
+      TableReplica.Status status = table.status();
+      long last = 0;
+      if (status.applied() == 0 && status.exactFrom() > 0) {
+        for (long bit = 1L << 55; bit > 0; bit >>= 1) {
+          Bytes from = Bytes.wrap(ByteBuffer.allocate(8).putLong(last | bit).array()).slice(1, 8);
+          if (from.compareTo(Table.END) < 0 && !disk.scan(from, Table.END, 1).isEmpty()) {
+            last |= bit;
+          }
+        }
+      }
+      return new TableLook(status, last);
+    }
+  }
+
   private static RecoveryState.ReplicaLog describe(
-      int group, ReplicaStatus log, TableReplica.Status table) {
+      int group, ReplicaStatus log, TableReplica.Status table, long copiedTo) {
     return new RecoveryState.ReplicaLog(
         group,
         log.node(),
@@ -371,6 +395,7 @@ record RecoveryAdmin(Node node, Topology founding) {
         log.history(),
         log.origin().orElse(null),
         log.uncorroborated(),
-        Places.of(log));
+        Places.of(log),
+        copiedTo);
   }
 }

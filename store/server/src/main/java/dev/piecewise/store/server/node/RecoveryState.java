@@ -68,6 +68,7 @@ public record RecoveryState(
    * @param uncorroborated the shards that may have lost what its log depends on, or its own if that
    *     may have lost what others depend on
    * @param places null while it has a leader, or from release 0.1.0
+   * @param copiedTo orders the unfinished copies into blank tables by how far they are; else 0
    */
   public record ReplicaLog(
       int group,
@@ -91,7 +92,8 @@ public record RecoveryState(
       RecoveryHistory history,
       RecoveryPoint origin,
       List<Integer> uncorroborated,
-      Places places) {
+      Places places,
+      long copiedTo) {
     /** Whether its table and its log together have every command up to the log's end. */
     public boolean whole() {
       return applied >= forgotten;
