@@ -10,8 +10,8 @@ import java.util.Optional;
 
 /**
  * The rows that a copy has replaced, which are kept until the table is exact again, for a forced
- * restart to put back. <b>These, and the table's rows from {@link #end} on, are exactly the table
- * as it was at {@link #position}.</b>
+ * restart to put back. <b>Once whole, they are exactly the table as it was at {@link #position},
+ * and no row is replaced before then.</b> So it stays right whatever a release without images does.
  *
  * <p>See journal/bug-388-half-a-copy-has-half-a-transfer.md.
  */
@@ -23,16 +23,16 @@ public final class BeforeImage {
 
   public static final Bytes POSITION_KEY = END_KEY.concat(Bytes.of("position"));
 
-  /** One small chunk may replace any number of rows, so they are moved a page at a time. */
+  /** Rows are moved a page at a time. */
   static final int PAGE_BYTES = 512 << 10;
 
   /** Between pages that are put back: the pace of a copy, which the storage keeps up with. */
   static final Duration PAGE_INTERVAL = Duration.ofMillis(15);
 
-  /** Null while there is no image. */
+  /** The rows below this key are kept. Null while there is no image. */
   private Bytes end;
 
-  /** The table's own, until a finished copy moves that on. By then the image has every row. */
+  /** The table's own, until a finished copy moves that on. */
   private long position;
 
   void recover(Disk disk) {
@@ -48,15 +48,16 @@ public final class BeforeImage {
     return end != null;
   }
 
-  boolean covers(Bytes to) {
-    return exists() && end.compareTo(to) >= 0;
+  boolean isWhole() {
+    return Table.END.equals(end);
   }
 
-  /** Adds the next page of the table's rows below a key, and returns its size. */
-  long extend(Bytes to, long tablePosition, Disk disk) {
-    Page page = Page.read(exists() ? end : Bytes.EMPTY, to, Integer.MAX_VALUE, PAGE_BYTES, disk);
+  /** Adds the next page of the table's rows, and returns its size. */
+  long extend(long tablePosition, Disk disk) {
+    Page page =
+        Page.read(exists() ? end : Bytes.EMPTY, Table.END, Integer.MAX_VALUE, PAGE_BYTES, disk);
     position = tablePosition;
-    end = page.isFull() ? page.afterLastRow() : to;
+    end = page.isFull() ? page.afterLastRow() : Table.END;
     var changes = new ArrayList<Disk.Change>();
     page.rows.forEach(row -> changes.add(new Disk.Put(ROWS.concat(row.key()), row.value())));
     changes.add(new Disk.Put(END_KEY, end));
@@ -73,9 +74,7 @@ public final class BeforeImage {
     var all = new ArrayList<>(command);
     for (Disk.Change change : command) {
       switch (change) {
-        case Disk.Put(Bytes key, Object value) when key.compareTo(end) < 0 ->
-            all.add(new Disk.Put(ROWS.concat(key), value));
-        case Disk.Put _ -> {}
+        case Disk.Put(Bytes key, Object value) -> all.add(new Disk.Put(ROWS.concat(key), value));
         case Disk.Delete(Bytes key) -> all.add(new Disk.Delete(ROWS.concat(key)));
         case Disk.DeleteRange(Bytes from, Bytes to) ->
             all.add(new Disk.DeleteRange(ROWS.concat(from), ROWS.concat(to)));

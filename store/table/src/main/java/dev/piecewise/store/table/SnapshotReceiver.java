@@ -89,10 +89,10 @@ final class SnapshotReceiver {
   /** Returns whether all are kept. If not, the chunk is asked for again, which paces the work. */
   private boolean keepReplacedRows(
       SnapshotTransfer.Chunk chunk, StoredTable table, Context context) {
-    if (table.hasRowsToKeepUnder(chunk)) {
-      burstBytes += table.keepRowsUnder(chunk, context.disk());
+    if (table.hasRowsToKeepBefore(chunk)) {
+      burstBytes += table.keepRows(context.disk());
     }
-    if (table.hasRowsToKeepUnder(chunk)) {
+    if (table.hasRowsToKeepBefore(chunk)) {
       attempts = 0;
       askOrWait(context);
       return false;

@@ -56,10 +56,9 @@ public final class StoredTable {
     stamp = disk.get(STAMP_KEY) instanceof Long stored ? stored : Log.NO_STAMP;
     position = disk.get(POSITION_KEY) instanceof Long stored ? stored : 0;
     beforeImage.recover(disk);
-    // A release that knows no image may have moved the table on without it.
-    boolean fits = beforeImage.position() == position || beforeImage.covers(Table.END);
-    if (beforeImage.exists() && (position >= exactFrom || !fits)) {
-      disk.write(beforeImage.discardedAfter(List.of()));
+    // A release that knows no image may have replaced the rows that a partial one lacks.
+    if (beforeImage.exists() && (position >= exactFrom || !beforeImage.isWhole())) {
+      discardImage(disk);
     }
   }
 
@@ -123,18 +122,18 @@ public final class StoredTable {
   }
 
   /**
-   * Whether a chunk must wait for {@link #keepRowsUnder}. A table that an earlier release has left
+   * Whether a chunk must wait for {@link #keepRows}. A table that an earlier release has left
    * inexact has no state to go back to.
    */
-  boolean hasRowsToKeepUnder(SnapshotTransfer.Chunk chunk) {
+  boolean hasRowsToKeepBefore(SnapshotTransfer.Chunk chunk) {
     return beforeImage.exists()
-        ? !beforeImage.covers(chunk.to())
+        ? !beforeImage.isWhole()
         : position >= exactFrom && chunk.exactFrom() > position;
   }
 
-  /** Keeps one page, and returns its size. A blank table is done with at once. */
-  long keepRowsUnder(SnapshotTransfer.Chunk chunk, Disk disk) {
-    return beforeImage.extend(position == 0 ? Table.END : chunk.to(), position, disk);
+  /** Keeps one page, and returns its size. */
+  long keepRows(Disk disk) {
+    return beforeImage.extend(position, disk);
   }
 
   void replaceRange(SnapshotTransfer.Chunk chunk, Disk disk) {

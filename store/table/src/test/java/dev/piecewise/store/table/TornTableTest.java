@@ -141,6 +141,34 @@ class TornTableTest {
     assertThat(replica.scan(Bytes.EMPTY, Table.END, 100)).isEqualTo(before);
   }
 
+  /** B469. Release 0.1.0 has gone on with the copy, and changed nothing but the rows. */
+  @Test
+  void whatAnEarlierReleaseHasCopiedSinceIsUndoneToo() {
+    var replica = new DrivenReplica(1, SETTINGS);
+    replica.apply(put("a", 1), put("z", 1));
+    var before = replica.scan(Bytes.EMPTY, Table.END, 100);
+    copyUpTo(MIDDLE, replica);
+    replica.write(List.of(put("n", 5), put("z", 5)));
+    replica.restart();
+
+    replica.receive(new Log.SkipTo(1_000));
+
+    assertThat(replica.scan(Bytes.EMPTY, Table.END, 100)).isEqualTo(before);
+  }
+
+  @Test
+  void anImageThatWasNotWholeWhenAnEarlierReleaseBeganToCopyIsNotUsed() {
+    var replica = new DrivenReplica(1, SETTINGS);
+    replica.apply(put("a", new Large(Bytes.wrap(new byte[BeforeImage.PAGE_BYTES]))), put("z", 1));
+    copyUpTo(MIDDLE, replica);
+    replica.write(List.of(put("z", 5), new Disk.Put(StoredTable.COPIED_KEY, 5L)));
+
+    replica.restart();
+
+    assertThat(replica.status().beforeCopy()).isNull();
+    assertHasNoImage(replica);
+  }
+
   /** B468. */
   @Test
   void aCopyThatIsKeptIsNotUndone() {
