@@ -92,7 +92,14 @@ final class TableRules implements StepRules {
   private static boolean replacesRows(Transition step) {
     return step.writes().stream()
         .flatMap(List::stream)
-        .anyMatch(Disk.DeleteRange.class::isInstance);
+        .map(
+            change ->
+                switch (change) {
+                  case Disk.Put put -> put.key();
+                  case Disk.Delete delete -> delete.key();
+                  case Disk.DeleteRange range -> range.from();
+                })
+        .anyMatch(key -> key.compareTo(Table.END) < 0);
   }
 
   private void checkProposal(Transition step, Table.Write write) {
