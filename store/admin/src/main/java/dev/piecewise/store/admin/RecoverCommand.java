@@ -168,8 +168,8 @@ public final class RecoverCommand implements Callable<Integer> {
         ShardReconciliation.run(cluster, clusterSecret, recovery, deadline, say);
     if (!unknown.isEmpty() || generation.hasBeenRecovered()) {
       progress.println(
-          "More may be lost or half applied than this run has listed: see any UNKNOWN lines, here"
-              + " and in recover --list.");
+          "This run may not have listed all that is lost or half applied: see any UNKNOWN lines,"
+              + " here and in recover --list.");
       progress.flush();
     }
     if (json) {

@@ -67,7 +67,7 @@ class UncertainOutcomeTest {
       assertThat(cluster.status().permanentIds()).isEqualTo(3);
       // A second run finds nothing, and must not pass for a clean result.
       assertThat(cluster.run("recover", "--accept-data-loss").succeeds().out())
-          .contains("More may be lost or half applied");
+          .contains("may not have listed all that is lost or half applied");
 
       cluster.killAll();
       cluster.run("up").succeeds();
