@@ -29,6 +29,7 @@ class SurvivorInMidCopyTest {
   private static final int OLD_PAGES = 10;
   private static final int BURSTS_TO_THE_PAYER = 4;
   private static final int FILLER_PAGES = 200;
+  private static final int MOST_SCENES = 5;
 
   @TempDir Path dir;
   @TempDir Path copies;
@@ -36,25 +37,20 @@ class SurvivorInMidCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTransferIsWholeOrAbsent(boolean beganBlank) throws Exception {
-    try (var cluster = start()) {
-      loseTheOthersInMidCopy(cluster, beganBlank);
-
+    try (var cluster = refusedWithoutAChoice(beganBlank)) {
       String said = recover(cluster, "--unfinished-copies=undo").succeeds().out();
 
+      assertThat(said)
+          .contains(
+              beganBlank
+                  ? "Shard 0 restarts from node 2, on nodes [2]: no replica"
+                  : "copy is undone");
       try (Client later = cluster.connect(2)) {
-        Reply balances = insist(later, "MGET", "a", "b");
-        if (said.contains("copy is undone")) {
-          assertThat(balances).isEqualTo(bulks("0", "100"));
-          assertThat(insist(later, "DBSIZE"))
-              .isEqualTo(new Reply.Numeral(2 + OLD_PAGES * PAGE_KEYS));
-        } else if (beganBlank
-            && said.contains("Shard 0 restarts from node 2, on nodes [2]: no replica")) {
-          assertThat(insist(later, "DBSIZE")).isEqualTo(new Reply.Numeral(0));
-        } else {
-          // The copy has won the race.
-          assertThat(balances).as(said).isEqualTo(bulks("30", "70"));
+        assertThat(insist(later, "DBSIZE"))
+            .isEqualTo(new Reply.Numeral(beganBlank ? 0 : 2 + OLD_PAGES * PAGE_KEYS));
+        if (!beganBlank) {
+          assertThat(insist(later, "MGET", "a", "b")).isEqualTo(bulks("0", "100"));
         }
-        System.out.println(said);
       }
     }
   }
@@ -62,37 +58,53 @@ class SurvivorInMidCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nothingIsErasedWithoutAChoiceAndTheCopyCanBeKept(boolean beganBlank) throws Exception {
-    try (var cluster = start()) {
-      loseTheOthersInMidCopy(cluster, beganBlank);
-
-      Verb run = recover(cluster);
+    try (var cluster = refusedWithoutAChoice(beganBlank)) {
       RecoveryState.ReplicaLog log = logOf(cluster, 2);
-      // Otherwise the copy has won the race.
-      if (run.exitCode() != Exit.HELD) {
-        run.isRefused(beganBlank ? "shard 0 (undo leaves it EMPTY)" : "shard 0 (undo loses all");
-        assertThat(run.out()).doesNotContain("restarts");
-        assertThat(log.beforeCopy()).isNotNull();
-        assertThat(log.copiedTo() > 0).isEqualTo(log.applied() == 0);
-        run = recover(cluster, "--unfinished-copies=keep").succeeds();
-        assertThat(run.out()).contains("some of its keys are newer than others", "UNKNOWN");
-      }
+      assertThat(log.beforeCopy()).isNotNull();
+      assertThat(log.copiedTo() > 0).isEqualTo(log.applied() == 0);
 
+      String said = recover(cluster, "--unfinished-copies=keep").succeeds().out();
+
+      assertThat(said).contains("some of its keys are newer than others", "UNKNOWN");
       try (Client later = cluster.connect(2)) {
-        assertThat(insist(later, "GET", "b")).as(run.out()).isEqualTo(new Reply.Bulk("70"));
+        assertThat(insist(later, "GET", "b")).isEqualTo(new Reply.Bulk("70"));
       }
-      System.out.println(run.out());
     }
   }
 
-  private TestCluster start() throws Exception {
-    return TestCluster.start(dir, 3, 1, "--repair-after=3600", "--save-every=1");
+  /** A copy that ends before the others are lost shows nothing, so the scene is then set again. */
+  private TestCluster refusedWithoutAChoice(boolean beganBlank) throws Exception {
+    for (int scene = 0; scene < MOST_SCENES; scene++) {
+      Path home = Files.createDirectory(dir.resolve("scene" + scene));
+      var cluster = TestCluster.start(home, 3, 1, "--repair-after=3600", "--save-every=1");
+      boolean refused = false;
+      try {
+        loseTheOthersInMidCopy(cluster, beganBlank, copies.resolve("old" + scene));
+        Verb run = recover(cluster);
+        if (run.exitCode() != Exit.HELD) {
+          run.isRefused(beganBlank ? "shard 0 (undo leaves it EMPTY)" : "shard 0 (undo loses all");
+          assertThat(run.out()).doesNotContain("restarts");
+          refused = true;
+          return cluster;
+        }
+        try (Client later = cluster.connect(2)) {
+          assertThat(insist(later, "MGET", "a", "b")).as(run.out()).isEqualTo(bulks("30", "70"));
+        }
+      } finally {
+        if (!refused) {
+          cluster.close();
+        }
+      }
+    }
+    throw new AssertionError("the copy always ended before the others were lost");
   }
 
   private static Verb recover(TestCluster cluster, Object... flags) {
     return cluster.run("recover", "--lost", "0,1", "--accept-data-loss", flags);
   }
 
-  private void loseTheOthersInMidCopy(TestCluster cluster, boolean beganBlank) throws Exception {
+  private static void loseTheOthersInMidCopy(TestCluster cluster, boolean beganBlank, Path old)
+      throws Exception {
     try (Client client = cluster.connect(0)) {
       assertThat(insist(client, "MSET", "b", "100", "a", "0")).isEqualTo(OK);
       fill(client, OLD_PAGES);
@@ -101,9 +113,9 @@ class SurvivorInMidCopyTest {
       cluster.terminate(2);
       cluster.await("it has stopped", _ -> !cluster.runs(2));
       if (beganBlank) {
-        Files.createDirectory(copies.resolve("old"));
+        Files.createDirectory(old);
       } else {
-        DurabilityTest.copy(cluster.data(2), copies.resolve("old"));
+        DurabilityTest.copy(cluster.data(2), old);
       }
       cluster.start(2);
       assertThat(insist(client, "TXN", "{a}payment", "ADD", "b", "-30", "ADD", "a", "30"))
@@ -116,7 +128,7 @@ class SurvivorInMidCopyTest {
             return logOf(cluster, 0).forgotten() > paid && logOf(cluster, 1).forgotten() > paid;
           });
       cluster.kill(2);
-      Snapshot.putBack(copies.resolve("old"), cluster.data(2));
+      Snapshot.putBack(old, cluster.data(2));
       cluster.start(2);
       until(() -> logOf(cluster, 2).exactFrom() > 0);
       until(
