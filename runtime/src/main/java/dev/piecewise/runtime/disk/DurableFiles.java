@@ -28,6 +28,9 @@ import java.util.Set;
 /** A synced file survives a power cut only if the names that lead to it do. */
 public final class DurableFiles {
   private static final int PROBE_BYTES = 4 << 20;
+
+  /** A start needs a little more room than a probe. */
+  private static final int START_BYTES = PROBE_BYTES + (1 << 20);
   private static final Set<PosixFilePermission> OWNER_ONLY =
       Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
@@ -88,10 +91,14 @@ public final class DurableFiles {
 
   /** Throws unless the folder's disk has some room, and syncs what is written there. */
   public static void probe(Path folder) throws IOException {
+    probe(folder, PROBE_BYTES);
+  }
+
+  private static void probe(Path folder, int bytes) throws IOException {
     create(folder);
     Path file = folder.resolve("probe");
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      for (var zeros = ByteBuffer.allocate(PROBE_BYTES); zeros.hasRemaining(); ) {
+      for (var zeros = ByteBuffer.allocate(bytes); zeros.hasRemaining(); ) {
         channel.write(zeros);
       }
       channel.force(true);
@@ -100,15 +107,15 @@ public final class DurableFiles {
     }
   }
 
-  /** Whether a folder exists, and its disk lacks the room for a {@link #probe}. */
+  /** Whether a folder exists, and its disk lacks the room to start in it. */
   public static boolean isFull(Path folder) {
     File it = folder.toFile();
-    if (it.getTotalSpace() == 0 || it.getUsableSpace() >= PROBE_BYTES) {
+    if (it.getTotalSpace() == 0 || it.getUsableSpace() >= START_BYTES) {
       return false;
     }
     // The superuser may have room that is not counted.
     try {
-      probe(folder);
+      probe(folder, START_BYTES);
       return false;
     } catch (IOException _) {
       return true;

@@ -1,7 +1,6 @@
 package dev.piecewise.store.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piecewise.cli.TestCluster;
@@ -9,8 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B490. */
 class FullDiskAtStartTest {
@@ -18,8 +18,9 @@ class FullDiskAtStartTest {
 
   @TempDir Path dir;
 
-  @Test
-  void theNodeComesUpOnceThereIsRoom() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4 << 20})
+  void theNodeComesUpOnceThereIsRoom(int bytesFree) throws Exception {
     try (var cluster = TestCluster.start(dir, 3, 1)) {
       cluster.kill(1);
       String folder = cluster.data(1).toString();
@@ -27,7 +28,7 @@ class FullDiskAtStartTest {
       assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", options, "none", folder), "needs mount");
       try {
         Path filler = cluster.data(1).resolve("filler");
-        assertThatIOException().isThrownBy(() -> Files.write(filler, new byte[DISK_BYTES + 1]));
+        Files.write(filler, new byte[DISK_BYTES - bytesFree]);
 
         var start = CompletableFuture.runAsync(() -> cluster.start(1));
         cluster.await(
