@@ -20,8 +20,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +39,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -104,6 +107,70 @@ class BeyondTheMachineTest {
   @Test
   void soIsAConcurrentTableInAnEnum() {
     assertNamed(doing(() -> Singleton.INSTANCE.table.put("k", "v")), "Singleton.INSTANCE");
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker") // That is its bug.
+  enum Ballot {
+    GIVEN,
+    LOOKED_UP,
+    LISTED,
+    NARROW,
+    WIDE,
+    CLEARED,
+    UNCHANGED,
+    WITH_A_BODY {
+      int votes;
+
+      @Override
+      void vote() {
+        Require.that(++votes > 0, "it counts");
+      }
+    };
+
+    final List<Integer> voters = new ArrayList<>();
+    int round;
+    long deadline;
+
+    void vote() {
+      voters.add(0);
+    }
+  }
+
+  /** The handler gets the constant with no read of a static field. */
+  private static Check using(Ballot ballot, Consumer<Ballot> deed) {
+    return doing(() -> deed.accept(ballot));
+  }
+
+  @Test
+  void howeverTheHandlerCameByTheConstant() {
+    assertNamed(using(Ballot.GIVEN, Ballot::vote), "Ballot.GIVEN.voters");
+    // From now on the JDK has the constants, and does not ask their class again.
+    assertThat(EnumSet.allOf(Ballot.class)).contains(Ballot.valueOf("LISTED"));
+    assertNamed(doing(() -> Ballot.valueOf("LOOKED_UP").voters.add(0)), "Ballot.LOOKED_UP.voters");
+    assertNamed(
+        doing(() -> List.copyOf(EnumSet.allOf(Ballot.class)).get(2).vote()),
+        "Ballot.LISTED.voters");
+  }
+
+  @Test
+  void andWhicheverFieldOfItChanges() {
+    assertNamed(using(Ballot.NARROW, it -> it.round = 1), "Ballot.NARROW.round");
+    assertNamed(using(Ballot.WIDE, it -> it.deadline = 1), "Ballot.WIDE.deadline");
+    assertNamed(using(Ballot.WITH_A_BODY, Ballot::vote), "Ballot.WITH_A_BODY.votes");
+    Consumer<Ballot> scribble =
+        it -> {
+          it.vote();
+          it.voters.clear();
+        };
+    assertNamed(using(Ballot.CLEARED, scribble), "Ballot.CLEARED.voters");
+  }
+
+  @Test
+  void butAnEnumsTableMayBeRead() {
+    Check check =
+        using(Ballot.UNCHANGED, it -> Require.that(it.voters.size() == it.deadline, "it is empty"));
+    Result result = check.run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
   }
 
   private static final Map<String, String> SCRATCH = new TreeMap<>();

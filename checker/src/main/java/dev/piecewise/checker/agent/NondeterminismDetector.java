@@ -240,6 +240,12 @@ public final class NondeterminismDetector {
       case WRITES_REFERENCE -> writes(subject);
       case READS_STATIC -> readsStatic((String) detail, subject);
       case WRITES_STATIC -> writesStatic((String) subject);
+      case USES_ENUM_FIELD -> {
+        if (subject instanceof Enum<?> constant) {
+          String owner = constant.getDeclaringClass().getName();
+          readsStatic(owner + '.' + constant.name() + '.' + detail, constant);
+        }
+      }
       case FILLS -> iterationOrder.fills(subject, detail);
       case TREEIFIES -> IterationOrder.treeifies(subject);
       case HASHES, HASHES_ELEMENTS, HASHES_IDENTITY -> {

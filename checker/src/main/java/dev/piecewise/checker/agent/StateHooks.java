@@ -7,20 +7,24 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * The hooks of one method for what no copy of a state holds: static fields, and the identity of
- * values. It is given the method's elements in order.
+ * The hooks of one method for what no copy of a state holds: static fields, those of enums, and the
+ * identity of values. It is given the method's elements in order.
  */
 final class StateHooks {
   private final MethodCode instructions;
   private final Callees callees;
   private final SwapHooks swapHooks;
   private final boolean definesEquality;
+  private final Predicate<FieldInstruction> mayHoldEnumState;
   private int next;
 
   StateHooks(ClassModel type, MethodModel method, ClassLoader loader) {
@@ -34,6 +38,11 @@ final class StateHooks {
     callees = new Callees(loader);
     String name = method.methodName().stringValue() + method.methodType().stringValue();
     definesEquality = name.equals("equals(Ljava/lang/Object;)Z");
+    // An enum's constructor runs in its initializer, and may not be able to pass `this` on yet.
+    boolean makesConstant =
+        type.flags().has(AccessFlag.ENUM)
+            && method.methodName().equalsString(ConstantDescs.INIT_NAME);
+    mayHoldEnumState = access -> !makesConstant && EnumFields.mayHoldState(access, type, loader);
     swapHooks =
         new SwapHooks(type.thisClass().asInternalName() + '.' + name, instructions, callees);
   }
@@ -59,6 +68,8 @@ final class StateHooks {
     Trap trap = trapAt(next++);
     if (trap == Trap.COMPARES) {
       trap.tellUnlessEnum(code.dup2());
+    } else if (trap == Trap.USES_ENUM_FIELD && element instanceof FieldInstruction access) {
+      trap.fire(copyReceiver(code, access).ldc(access.name().stringValue())).pop();
     } else if (trap != null && element instanceof FieldInstruction access) {
       String name =
           access.owner().asInternalName().replace('/', '.') + '.' + access.name().stringValue();
@@ -70,6 +81,16 @@ final class StateHooks {
     }
   }
 
+  /** Puts the object whose field is accessed on top of the operand stack once more. */
+  private static CodeBuilder copyReceiver(CodeBuilder code, FieldInstruction access) {
+    if (access.opcode() == Opcode.GETFIELD) {
+      return code.dup();
+    }
+    return TypeKind.from(access.typeSymbol()).slotSize() == 1
+        ? code.dup2().pop()
+        : code.dup2_x1().pop2().dup_x2();
+  }
+
   private Trap trapAt(int at) {
     Instruction instruction = instructions.get(at);
     Opcode opcode = instruction.opcode();
@@ -79,6 +100,9 @@ final class StateHooks {
           : Trap.COMPARES;
     } else if (opcode == Opcode.PUTSTATIC) {
       return isUsers((FieldInstruction) instruction) ? Trap.WRITES_STATIC : null;
+    } else if (opcode == Opcode.GETFIELD || opcode == Opcode.PUTFIELD) {
+      var access = (FieldInstruction) instruction;
+      return isUsers(access) && mayHoldEnumState.test(access) ? Trap.USES_ENUM_FIELD : null;
     }
     return opcode == Opcode.GETSTATIC
             && instruction instanceof FieldInstruction read

@@ -62,6 +62,8 @@ enum Trap {
   READS_STATIC,
   /** It writes the static field that the subject names. */
   WRITES_STATIC,
+  /** It is about to read or write the field that the detail names, of what may be an enum. */
+  USES_ENUM_FIELD,
   /** Reflection has found the subject: a class, a member, a handle or an array of members. */
   REFLECTS,
   /** Code of the subject, a class, runs. Or the static field that the detail names was read. */
