@@ -4,7 +4,7 @@
 
 **Cause.** An eviction ended the client's input wherever it was. Lettuce reconnects and sends what has no reply, which then runs as single commands. A `WATCH` was lost in the same way. A client that had not yet written was closed at once.
 
-**Fix.** A client that is evicted inside `MULTI` or `WATCH` keeps its socket until the transaction ends. That holds for each reason to evict: memory, a client that sends and does not read, and redis-py blocked behind its replies.
+**Fix.** A client that is evicted inside `MULTI` or `WATCH` keeps its socket until the transaction ends. That holds for each reason to evict. Only a redis-py that has written is [told of the cut](bug-484-evicted-pipeline-runs-twice.md) instead.
 
 - The request reader drops what it holds but keeps its place. From then on it keeps only the names of commands.
 - The requests that were taken get their replies. Then the connection, with its queue and its watches, is freed, even if the client stands still.

@@ -4,10 +4,12 @@
 
 **Cause.** The rest of an evicted transaction was read and answered whatever became of the replies. A refusal can be ten times as large as its request, and no eviction frees it.
 
-**Fix.** That rest is read only while the client's unsent replies are within the credit that [every library has](bug-406-stalled-readers-block-the-others.md).
+**Fix.** Once three quarters of the clients' memory are owed, a rest of over 10,000 commands is read only as the client takes its replies.
+
+**What failed.** The first fix held all of the client's unsent replies to the credit that [every library has](bug-406-stalled-readers-block-the-others.md). That caused [B484](bug-484-evicted-pipeline-runs-twice.md) and [B485](bug-485-evicted-writers-hang.md).
 
 **Not chosen.** To keep the replies as counts, and write them as the client reads. Commands of alternating kinds defeat that, so it needs this limit too.
 
-**Cost.** While half of the clients' memory is owed, an evicted client that does not read is blocked in its write. If it gives up, nothing of its transaction has run. Input that was read before the eviction is still answered in full.
+**Cost.** Such a client is blocked in its write if it does not read, and is closed after 30 s. Input that was read before the eviction is still answered in full.
 
 **Test.** `NoResendTest.theRestOfAnEvictedTransactionIsReadOnlyWhileItsRepliesHaveRoom`.

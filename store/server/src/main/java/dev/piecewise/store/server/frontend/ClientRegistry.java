@@ -157,6 +157,11 @@ final class ClientRegistry {
     return all < budgetBytes / 2 ? Long.MAX_VALUE : (budgetBytes / 8 * 5 - all) / 8;
   }
 
+  /** Whether small replies have used half of the room that the reserve leaves them. */
+  boolean owesNearlyTooMuch() {
+    return owedBytes > budgetBytes / 8 * 6;
+  }
+
   synchronized void nowHolds(Channel client, long bytes) {
     Holding before = holdings.get(client);
     if (before != null) {

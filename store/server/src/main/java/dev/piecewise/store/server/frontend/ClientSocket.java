@@ -248,12 +248,19 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return !inputEnded && (lingering || readsAhead || (unparsedInput.isEmpty() && mayParse()));
   }
 
-  /** Its replies can be larger than its requests, and no eviction frees them. */
   private boolean readsRestOfTransaction() {
     return evictedTransaction != null
         && unparsedInput.isEmpty()
         && !evictedTransaction.hasReplies()
-        && unsentBytes <= Math.max(0, shared.clients().creditBytes());
+        && !lacksRoomForRefusals();
+  }
+
+  /** They can be larger than the requests, and no eviction frees them. */
+  private boolean lacksRoomForRefusals() {
+    return evictedTransaction != null
+        && evictedTransaction.isLong()
+        && unsentBytes > 0
+        && shared.clients().owesNearlyTooMuch();
   }
 
   private boolean hasRoomToReadAhead() {
@@ -278,13 +285,18 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
   private void noteStall() {
     stallCheck = null;
     stalledSeconds = tookReplies ? 0 : stalledSeconds + 1;
-    if (stalledSeconds >= DEADLOCK_SECONDS && !hasRoomToReadAhead()) {
+    if (stalledSeconds >= DEADLOCK_SECONDS
+        && (isEvicted ? !saidGoodbye && lacksRoomForRefusals() : !hasRoomToReadAhead())) {
       LOG.warn("Closing client {}, which keeps sending and does not read", channel.remoteAddress());
-      shared.clients().evict(channel);
+      if (isEvicted) {
+        var _ = channel.close();
+      } else {
+        shared.clients().evict(channel);
+      }
     } else {
       proceed();
-      watchForStall();
     }
+    watchForStall();
   }
 
   private void parseWhatWasKept() {
@@ -496,7 +508,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       cut = PipelineCut.MEMORY;
-      if (requestBacklog.isInsideTransaction()) {
+      // One that hears of the cut gives up, and sends no rest on another connection.
+      if (requestBacklog.isInsideTransaction() && !timer.mustHearOfACut()) {
         evictedTransaction = new EvictedTransaction(requestBacklog.isInsideMulti(), library);
         reader.keepOnlyNames();
       } else {
@@ -606,8 +619,8 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
       requestBacklog.takeCalls(this::dueMillis).ifPresent(connection);
     }
     giveRoom();
-    channel.config().setAutoRead(wantsInput());
     reportMemory();
+    channel.config().setAutoRead(wantsInput());
     if (!answeringItself && (channel.isWritable() || isEvicted)) {
       takeOwnTurn();
     }

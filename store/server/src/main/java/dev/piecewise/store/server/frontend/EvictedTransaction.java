@@ -17,10 +17,14 @@ final class EvictedTransaction {
       new RespReply.Problem(
           "REFUSED the node had no memory left for this client; send UNWATCH and begin again");
 
+  /** So many replies take under 1 MiB. */
+  private static final int FEW_REQUESTS = 10_000;
+
   private final ClientLibrary library;
   private List<RespReply> replies = new ArrayList<>();
   private boolean insideMulti;
   private boolean hasEnded;
+  private long requests;
 
   EvictedTransaction(boolean insideMulti, ClientLibrary library) {
     this.insideMulti = insideMulti;
@@ -28,6 +32,7 @@ final class EvictedTransaction {
   }
 
   void add(RespRequest request) {
+    requests++;
     replies.add(
         switch (request) {
           case RespRequest.Words(List<Bytes> words) ->
@@ -37,6 +42,10 @@ final class EvictedTransaction {
           case RespRequest.Oversized(Bytes name, _) -> replyTo(nameOf(name));
           case RespRequest.Malformed malformed -> endWith(malformed.reply());
         });
+  }
+
+  boolean isLong() {
+    return requests > FEW_REQUESTS;
   }
 
   boolean hasEnded() {

@@ -6,10 +6,6 @@ import dev.piecewise.machine.Bytes;
 import dev.piecewise.store.contracts.ops.OpResult;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.coordinator.ClientShare;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -214,18 +210,7 @@ class ClientTimerTest {
   @Test
   void onACrowdedNodeALibrarysCommandsWaitUntilItHasTakenItsReplies() {
     open("CLIENT SETINFO LIB-NAME redis-py");
-    var unsent = new ArrayDeque<ChannelPromise>();
-    client
-        .channel
-        .pipeline()
-        .addFirst(
-            new ChannelOutboundHandlerAdapter() {
-              @Override
-              public void write(ChannelHandlerContext context, Object out, ChannelPromise promise) {
-                unsent.add(promise);
-                var _ = context.write(out);
-              }
-            });
+    var unsent = client.holdReplies();
     var value = new OpResult.Value(Optional.of(Bytes.of("v".repeat(100_000))));
     client.sendBytes("GET a\r\n".repeat(400));
     while (!client.open.isEmpty()) {

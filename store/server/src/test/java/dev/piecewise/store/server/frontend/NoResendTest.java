@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.piecewise.store.contracts.placement.UserList;
 import dev.piecewise.store.contracts.store.CommandResult;
 import dev.piecewise.store.server.acl.AccessControl;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -173,6 +174,52 @@ class NoResendTest {
       assertThat(client.in().lines().filter(line -> line.startsWith("-INDOUBT")).count())
           .isEqualTo(500_000);
     }
+  }
+
+  /** B484. Its timer runs meanwhile, and the line keeps it from sending anything again. */
+  @Test
+  void redisPyIsNotHeldUpForTheRestOfItsTransaction() {
+    var client = evictedAndNotReading("CLIENT SETINFO LIB-NAME redis-py; MULTI; INCR a", 50);
+    client.sendBytes("INCR a\r\n".repeat(20_000));
+
+    assertThat(client.channel.config().isAutoRead()).isTrue();
+    assertThat(client.replies.getLast()).startsWith("INDOUBT");
+  }
+
+  /** B485. It reads only once it has written all. */
+  @ParameterizedTest
+  @CsvSource({"40, 20000", "50, 1500"})
+  void anEvictedClientIsReadOnThoughLargeRepliesHaveNoRoom(int owedMebibytes, int commands) {
+    var client = evictedAndNotReading("WATCH a", owedMebibytes);
+    client.sendBytes("INCR a\r\n".repeat(commands));
+    client.pass(40_000);
+
+    assertThat(client.channel.isOpen()).isTrue();
+    assertThat(client.channel.config().isAutoRead()).isTrue();
+  }
+
+  /** B485. */
+  @Test
+  void oneThatIsNotReadOnIsClosedInTime() {
+    var client = evictedAndNotReading("WATCH a", 50);
+    client.sendBytes("INCR a\r\n".repeat(20_000));
+    client.pass(25_000);
+    assertThat(client.channel.isOpen()).isTrue();
+    assertThat(client.channel.config().isAutoRead()).isFalse();
+    client.pass(10_000);
+
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
+  /** Others are owed so much of the 64 MiB that clients have. */
+  private static VirtualClient evictedAndNotReading(String requests, long owedMebibytes) {
+    var client = new VirtualClient();
+    client.send(requests);
+    client.clients.nowOwes(new EmbeddedChannel(), owedMebibytes << 20);
+    var _ = client.holdReplies();
+    client.clients.evict(client.channel);
+    client.pass(2_000);
+    return client;
   }
 
   /** The eviction comes amid an MSET, which is then ended. */

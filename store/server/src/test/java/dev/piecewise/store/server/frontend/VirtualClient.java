@@ -15,6 +15,9 @@ import dev.piecewise.store.server.connection.SocketProtocol;
 import dev.piecewise.store.server.monitor.Monitor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -36,6 +39,7 @@ final class VirtualClient {
   /** All so far. A bulk string stands as its text, and an array as {@code [a, b]}. */
   final List<String> replies = new ArrayList<>();
 
+  final ClientRegistry clients;
   ClientShare share = ClientShare.UNLIMITED;
   long nowMillis;
   int refusedByCoordinator;
@@ -63,7 +67,7 @@ final class VirtualClient {
   }
 
   VirtualClient(AccessControl users) {
-    var clients = new ClientRegistry(1, 64 << 20, new Monitor(), users);
+    clients = new ClientRegistry(1, 64 << 20, new Monitor(), users);
     var shared =
         new ClientSocket.Shared(
             new CommandTable(false),
@@ -122,6 +126,22 @@ final class VirtualClient {
   void reads(boolean reads) {
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, reads);
     settle();
+  }
+
+  /** From now on, replies are recorded but stay unsent until their promises are kept. */
+  ArrayDeque<ChannelPromise> holdReplies() {
+    var unsent = new ArrayDeque<ChannelPromise>();
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object out, ChannelPromise promise) {
+                unsent.add(promise);
+                var _ = context.write(out);
+              }
+            });
+    return unsent;
   }
 
   private boolean route(Object message) {
