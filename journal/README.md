@@ -572,6 +572,8 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B461 | [A kept run blamed code beyond the bounds of its stage](bug-461-kept-run-beyond-its-stage.md) | Fixed |
 | B466 | [A copy of an inexact table passed for exact](bug-466-a-copy-of-a-copy-passes-for-exact.md) | Fixed |
 | B467 | [A shard on its former folders waited unexplained, and `recover` said that it had lost nothing](bug-467-former-folders-return.md) | Fixed |
+| B468 | [`recover` erased a shard's last copy without asking](bug-468-recover-erases-the-last-copy.md) | Fixed |
+| B469 | [A copy that 0.1.0 had continued was undone only in part](bug-469-an-image-that-an-earlier-release-outran.md) | Fixed |
 | B470 | [A later start hid a clone's from the peer that had seen it](bug-470-a-later-start-hides-a-clone.md) | Fixed |
 | B471 | [A process on a copied folder never missed a start](bug-471-a-copied-folder-misses-no-start.md) | Fixed |
 | B472 | [`status` advised bringing back a witness that was there](bug-472-advice-for-a-stale-record.md) | Fixed |
