@@ -586,9 +586,12 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B481 | [At the limit of rules, a command could not be taken away](bug-481-no-room-to-revoke.md) | Fixed |
 | B482 | [An evicted client was read on though it took no reply](bug-482-evicted-client-is-read-without-end.md) | Fixed |
 | B483 | [The close after an eviction made Lettuce run half of its next MULTI](bug-483-close-after-an-eviction.md) | Fixed, but for a client that never pauses |
+| B484 | [redis-py was evicted inside a MULTI, and sent its whole pipeline again](bug-484-evicted-pipeline-runs-twice.md) | Fixed |
+| B485 | [Clients that were evicted under WATCH hung for ever](bug-485-evicted-writers-hang.md) | Fixed |
 | B486 | [`redis.asyncio` ran a large pipeline's writes up to eleven times](bug-486-asyncio-pipeline-runs-again.md) | Fixed, but for a slow network or client |
 | B487 | [A refused keep-alive made Redisson pay twice](bug-487-a-refused-keep-alive.md) | Fixed |
 | B488 | [A backup that failed at its last file blocked its folder](bug-488-a-failed-backup-blocks-its-folder.md) | Fixed |
 | B489 | [A node that is starved of CPU answers Redisson too late](bug-489-late-replies-under-overload.md) | Open |
 | B490 | [A node that started on a full disk ended](bug-490-a-start-on-a-full-disk.md) | Fixed |
 | B491 | [A backup waited for good for a shard that `recover` had dropped](bug-491-a-backup-waits-for-a-dropped-shard.md) | Fixed |
+| B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed |

@@ -31,6 +31,7 @@ public final class DurableFiles {
 
   /** A start needs a little more room than a probe. */
   private static final int START_BYTES = PROBE_BYTES + (1 << 20);
+
   private static final Set<PosixFilePermission> OWNER_ONLY =
       Set.copyOf(PosixFilePermissions.fromString("rwx------"));
 
