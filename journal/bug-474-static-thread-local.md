@@ -8,7 +8,7 @@
 
 **Fix.** The list is turned round. It looks into every class but those that are known to hold no state, so a class that nobody thought of is refused if it changes.
 A `ThreadLocal` and a `ClassValue` keep their contents elsewhere, where no comparison would see them. A static field that leads to one is refused by name when it is read.
-To refuse every unknown class outright would have refused constants such as a `HexFormat` or a lock.
+To refuse every unknown class outright would have refused constants such as a `HexFormat` or an object to synchronize on.
 
 **Cost.** A harmless scratch object in a static field or a `ThreadLocal` makes a check `inconclusive`, as a scratch buffer already did. So does a class of the JDK that fills a cache and is not listed.
 

@@ -10,26 +10,38 @@ import dev.piecewise.machine.Context;
 import dev.piecewise.machine.Require;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.text.DecimalFormatSymbols;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.ListResourceBundle;
 import java.util.Locale;
 import java.util.Map;
+import java.util.ResourceBundle;
+import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -40,8 +52,11 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.logging.Level;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -317,6 +332,98 @@ class BeyondTheMachineTest {
     assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
   }
 
+  private static final BitSet MASK = sparseBits();
+  private static final BitSet FLAGS = sparseBits();
+  private static final TimeZone PARIS = TimeZone.getTimeZone("Europe/Paris");
+  private static final TimeZone MOVED = TimeZone.getTimeZone("Europe/Paris");
+  private static final DecimalFormatSymbols SYMBOLS = new DecimalFormatSymbols(Locale.US);
+  private static final Level LEVEL = Level.FINE;
+
+  @SuppressWarnings("JdkObsolete") // Users may have one.
+  private static final CharSequence TEXT = new StringBuffer("a");
+
+  private static final ResourceBundle BUNDLE =
+      new ListResourceBundle() {
+        @Override
+        protected Object[][] getContents() {
+          return new Object[][] {{"k", "v"}};
+        }
+      };
+
+  /** It has spare room, which its first clone takes away. */
+  private static BitSet sparseBits() {
+    var bits = new BitSet();
+    IntStream.of(1, 70, 130).forEach(bits::set);
+    return bits;
+  }
+
+  private static List<Object> readChangeables() {
+    return List.of(
+        MASK.clone(),
+        PARIS.toZoneId(),
+        SYMBOLS.getCurrencySymbol(),
+        LEVEL.getLocalizedName(),
+        TEXT.toString(),
+        BUNDLE.getString("k"));
+  }
+
+  @Test
+  void soMayWhatCouldBeChangedButIsOnlyRead() {
+    Result result = doing(BeyondTheMachineTest::readChangeables).run(OPTIONS);
+    assertThat(result.verdict()).as(result.report()).isEqualTo(Verdict.EXHAUSTED);
+    assertNamed(doing(() -> FLAGS.set(2)), "FLAGS");
+    assertNamed(doing(() -> MOVED.setRawOffset(0)), "MOVED");
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  static final class Ids extends TreeMap<String, Integer> {
+    int next;
+
+    @Override
+    public Integer get(Object key) {
+      return ++next;
+    }
+  }
+
+  /** Each call is answered with the next number. */
+  static final class Counter implements Comparator<String>, InstantSource, InvocationHandler {
+    int calls;
+
+    @Override
+    public int compare(String one, String other) {
+      return ++calls * one.compareTo(other);
+    }
+
+    @Override
+    public Instant instant() {
+      return Instant.ofEpochSecond(++calls);
+    }
+
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] arguments) {
+      return ++calls;
+    }
+  }
+
+  private static final Map<String, Integer> VIEW =
+      Collections.unmodifiableMap(Collections.synchronizedMap(new Ids()));
+  private static final TreeSet<String> RANKED =
+      new TreeSet<>(new Counter().thenComparing(String::length));
+  private static final InstantSource SHIFTED =
+      InstantSource.offset(new Counter(), Duration.ofHours(1));
+  private static final IntSupplier PROXY =
+      (IntSupplier)
+          Proxy.newProxyInstance(
+              Counter.class.getClassLoader(), new Class<?>[] {IntSupplier.class}, new Counter());
+
+  @Test
+  void noWrapperOfTheJdkHidesACounter() {
+    assertNamed(doing(() -> VIEW.get("k")), "VIEW");
+    assertNamed(doing(() -> RANKED.comparator().compare("a", "b")), "RANKED");
+    assertNamed(doing(() -> Require.that(SHIFTED.millis() > 0, "it runs")), "SHIFTED");
+    assertNamed(doing(() -> Require.that(PROXY.getAsInt() > 0, "it counts")), "PROXY");
+  }
+
   static final class Flusher extends Thread {}
 
   private static void handTo(Executor executor) {
@@ -424,11 +531,11 @@ class BeyondTheMachineTest {
 
   /** Behind a view of the JDK's, it is listed whenever its holder is compared. */
   static final class CountingList extends AbstractList<Object> {
-    final AtomicInteger listings = new AtomicInteger();
+    static final AtomicInteger LISTINGS = new AtomicInteger();
 
     @Override
     public Object get(int index) {
-      return listings.incrementAndGet() > 0;
+      return LISTINGS.incrementAndGet() > 0;
     }
 
     @Override
@@ -437,8 +544,9 @@ class BeyondTheMachineTest {
     }
   }
 
-  private static final CountingList COUNTED = new CountingList();
-  private static final Object[] CONSTANTS = {Collections.unmodifiableCollection(COUNTED)};
+  private static final Object[] CONSTANTS = {
+    Collections.unmodifiableCollection(new CountingList())
+  };
 
   @Test
   void aConstantTableIsNotComparedAtEachReadInALoop() {
@@ -450,6 +558,6 @@ class BeyondTheMachineTest {
               }
             });
     assertThat(check.run(OPTIONS).verdict()).isEqualTo(Verdict.EXHAUSTED);
-    assertThat(COUNTED.listings.get()).isBetween(1, 1_000);
+    assertThat(CountingList.LISTINGS.get()).isBetween(1, 1_000);
   }
 }

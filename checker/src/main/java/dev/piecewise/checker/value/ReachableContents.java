@@ -6,16 +6,22 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
+import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.ListResourceBundle;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TimeZone;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -31,7 +37,7 @@ public final class ReachableContents {
   private static final Pattern HOLDS_NO_STATE =
       Pattern.compile(
           "java\\.(time\\..+|math\\..+|util\\.regex\\.Pattern|nio\\.charset\\.Charset|io\\.File"
-              + "|net\\.(URL|InetAddress)"
+              + "|net\\.(URL|InetAddress)|util\\.logging\\.Level"
               + "|io\\.Print(Stream|Writer)"
               + "|lang\\.(Thread|ThreadGroup|ClassLoader|Module|(invoke|reflect|constant)\\..+)"
               + "|security\\.Provider|nio\\.file\\.FileSystem)|sun\\.nio\\.fs\\.\\w+Path");
@@ -66,6 +72,8 @@ public final class ReachableContents {
         }
       };
 
+  private static final Object FILLING_CACHES = new Object();
+
   /** An object that can change, and what it held at first. A primitive array has its copy. */
   private record Holder(Object object, List<Object> parts) {}
 
@@ -76,8 +84,12 @@ public final class ReachableContents {
     var reached = new ArrayList<>();
     reached.add(root);
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    var wrapped = new WrappedObjects();
     while (!reached.isEmpty()) {
       Object object = reached.removeLast();
+      if (object != null) {
+        reached.addAll(wrapped.behind(object));
+      }
       if (object instanceof ThreadLocal || object instanceof ClassValue) {
         opaque = object instanceof ThreadLocal ? ThreadLocal.class : ClassValue.class;
       } else if (hasParts(object) && seen.add(object)) {
@@ -85,10 +97,38 @@ public final class ReachableContents {
           holders.add(new Holder(object, List.of(copyOf(object))));
           continue;
         }
+        fillCaches(object);
         List<Object> parts = partsOf(object);
         reached.addAll(parts);
         if (isMutable(object)) {
           holders.add(new Holder(object, parts));
+        }
+      }
+    }
+  }
+
+  /**
+   * These can be changed, so all their fields count. But some are filled by the first read, which
+   * must not look like a change.
+   */
+  @SuppressWarnings("JdkObsolete") // Users may have a StringBuffer.
+  private static void fillCaches(Object object) {
+    boolean ofTheJdk = object.getClass().getClassLoader() == null;
+    Supplier<?> read =
+        switch (object) {
+          case StringBuffer text -> text::toString;
+          case TimeZone zone when ofTheJdk -> zone::toZoneId;
+          case DecimalFormatSymbols symbols when ofTheJdk -> symbols::getCurrency;
+          case ListResourceBundle bundle -> bundle::keySet;
+          default -> null;
+        };
+    if (read != null) {
+      // Two threads could each fill it, with different objects.
+      synchronized (FILLING_CACHES) {
+        try {
+          var _ = read.get();
+        } catch (RuntimeException _) {
+          // So will a handler's read, which then fills nothing.
         }
       }
     }
@@ -105,7 +145,7 @@ public final class ReachableContents {
 
   /** Whether its methods tell its contents. Its fields may hold caches, or lead to its siblings. */
   private static boolean isListed(Class<?> type) {
-    return Stream.of(Collection.class, Map.class, Reference.class)
+    return Stream.of(Collection.class, Map.class, Reference.class, BitSet.class)
         .anyMatch(container -> container.isAssignableFrom(type));
   }
 
@@ -161,6 +201,8 @@ public final class ReachableContents {
       parts.addAll(map.values());
     } else if (object instanceof Collection<?> elements) {
       parts.addAll(elements);
+    } else if (object instanceof BitSet bits) {
+      parts.add(HexFormat.of().formatHex(bits.toByteArray()));
     } else if (object instanceof Reference<?> reference) {
       parts.add(reference.get());
     } else if (object instanceof ByteBuffer buffer && buffer.isDirect()) {
