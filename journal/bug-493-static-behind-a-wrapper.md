@@ -7,6 +7,7 @@
 **Cause.** The JDK's containers were compared by their elements alone, and clocks and proxies not at all.
 
 **Fix.** `WrappedObjects` follows the fields of those, through any number of wrappers, to the user's objects, which are then compared. The wrappers' own fields still are not, since they hold caches.
+A `DateTimeFormatterBuilder` had passed for immutable with the rest of `java.time`, and is compared too.
 
 **Cost.** A user's object that fills a cache now makes a check `inconclusive` behind a wrapper, as it did without one.
 

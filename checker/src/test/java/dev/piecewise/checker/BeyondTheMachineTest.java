@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -285,6 +286,7 @@ class BeyondTheMachineTest {
   private static final Iterator<Integer> IDS = Stream.iterate(0, id -> id + 1).iterator();
   private static final Matcher MATCHER = Pattern.compile("a").matcher("");
   private static final Reference<int[]> SOFT = new SoftReference<>(new int[1]);
+  private static final DateTimeFormatterBuilder FORMAT = new DateTimeFormatterBuilder();
   private static final Phaser PHASER = new Phaser(1);
   private static final MessageDigest DIGEST = sha256();
 
@@ -301,6 +303,7 @@ class BeyondTheMachineTest {
     assertNamed(doing(() -> IDS.next()), "IDS");
     assertNamed(doing(() -> MATCHER.reset("aa")), "MATCHER");
     assertNamed(doing(() -> SOFT.get()[0] = 1), "SOFT");
+    assertNamed(doing(() -> FORMAT.appendLiteral("a")), "FORMAT");
     assertNamed(doing(() -> PHASER.arrive()), "PHASER");
     assertNamed(doing(() -> DIGEST.update((byte) 1)), "DIGEST");
   }

@@ -36,7 +36,8 @@ public final class ReachableContents {
    */
   private static final Pattern HOLDS_NO_STATE =
       Pattern.compile(
-          "java\\.(time\\..+|math\\..+|util\\.regex\\.Pattern|nio\\.charset\\.Charset|io\\.File"
+          "java\\.(time\\..+(?<!Builder)"
+              + "|math\\..+|util\\.regex\\.Pattern|nio\\.charset\\.Charset|io\\.File"
               + "|net\\.(URL|InetAddress)|util\\.logging\\.Level"
               + "|io\\.Print(Stream|Writer)"
               + "|lang\\.(Thread|ThreadGroup|ClassLoader|Module|(invoke|reflect|constant)\\..+)"
