@@ -20,6 +20,7 @@ import dev.piecewise.machine.Crash;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -169,6 +170,139 @@ class GoalTracesTest {
 
   private static boolean isPaid(View view) {
     return view.all(Till.class).stream().anyMatch(till -> till.paid);
+  }
+
+  /** Refunds at its fourth tick. */
+  static final class Ticker extends Idle {
+    int ticks;
+
+    @Override
+    public void start(Context context) {
+      context.setTimer("tick", Duration.ofSeconds(1));
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      if (++ticks == 4) {
+        context.mark("a refund");
+      }
+      start(context);
+    }
+  }
+
+  private static Check ticking(int ticksOfFirstStage, Search last) {
+    return Check.named("test")
+        .of(bob(Ticker::new))
+        .reachesMark("a refund")
+        .search(
+            last.from(
+                "warm",
+                view ->
+                    view.all(Ticker.class).stream().anyMatch(it -> it.ticks == ticksOfFirstStage),
+                Search.deep(Bounds.standard().timers(3), 10, 20),
+                1));
+  }
+
+  @Test
+  void aLastStageCannotSpendTheTimersThatAnEarlierOneLeft() {
+    Bounds twoTimers = Bounds.standard().timers(2);
+    reachAllGoalsOf(ticking(3, Search.deep(twoTimers, 10, 20)));
+    assertLost(ticking(1, Search.deep(twoTimers, 1L << 50, 20)));
+  }
+
+  @Test
+  void norItsSteps() {
+    Bounds manyTimers = Bounds.standard().timers(9);
+    reachAllGoalsOf(ticking(3, Search.deep(manyTimers, 10, 2)));
+    assertLost(ticking(1, Search.deep(manyTimers, 1L << 50, 2)));
+  }
+
+  /** Refunds a payment that comes twice, if it is lucky. */
+  static final class Cashier extends Idle {
+    final int ways;
+    int payments;
+
+    Cashier(int ways) {
+      this.ways = ways;
+    }
+
+    @Override
+    public void receive(Object message, Context context) {
+      if (++payments == 2 && context.choose(ways) == 2) {
+        context.mark("a refund");
+      }
+    }
+  }
+
+  private static Check paidTwice(int ways, Search first, int paymentsOfFirst, Search last) {
+    Predicate<View> isQuiet =
+        view ->
+            view.inFlight() == 0
+                && view.all(Cashier.class).stream().anyMatch(it -> it.payments == paymentsOfFirst);
+    return between(() -> new Greeter("pay"), () -> new Cashier(ways))
+        .faults(Faults.lossy())
+        .reachesMark("a refund")
+        .search(last.from("quiet", isQuiet, first, 1));
+  }
+
+  @Test
+  void aStagePaysOnlyForTheCopiesThatArriveInIt() {
+    Bounds oneCopy = Bounds.standard().duplicates(1);
+    Search none = Search.deep(Bounds.standard().duplicates(0), 1L << 50, 20);
+    Search one = Search.deep(oneCopy, 1L << 50, 20);
+    reachAllGoalsOf(paidTwice(3, none, 1, Search.deep(oneCopy, 20_000, 20)));
+    assertPartial(paidTwice(RARELY, none, 1, one));
+    assertLost(paidTwice(RARELY, none, 1, none));
+    assertThat(gate(paidTwice(RARELY, none, 2, one)).summary()).contains("reach quiet, a refund");
+  }
+
+  /** Sends itself a reminder after a refund, and then overdraws. */
+  static final class Overdrawer extends Till {
+    boolean overdrawn;
+
+    Overdrawer(int ways) {
+      super(ways);
+    }
+
+    @Override
+    void onRefund(Context context) {
+      context.soon("overdraw");
+    }
+
+    @Override
+    public void remind(Object reminder, Context context) {
+      overdrawn = true;
+    }
+  }
+
+  private List<TimeSlicedRunner.Item> overdrawnInLastStage(int ways, Search last) {
+    Check check =
+        between(() -> new Greeter("pay"), () -> new Overdrawer(ways))
+            .invariant(
+                "solvent",
+                view -> view.all(Overdrawer.class).stream().noneMatch(it -> it.overdrawn))
+            .search(last.from("a refund", GoalTracesTest::hasRefunded, ENDLESS, 1));
+    return List.of(new TimeSlicedRunner.Item(check, OPTIONS, false, List.of(goals)));
+  }
+
+  @Test
+  void theLastStageRunsFromTheEndOfAKeptRun() {
+    reachAllGoalsOf(
+        till(3)
+            .reaches("a refund", GoalTracesTest::hasRefunded)
+            .search(Search.deep(Bounds.standard(), 500, 20)));
+    for (Search last : List.of(ENDLESS, Search.exhaustive(Bounds.standard()))) {
+      Result result = gate(overdrawnInLastStage(RARELY, last));
+      assertThat(result.violation().map(Violation::promise))
+          .as(result.report())
+          .contains("solvent");
+    }
+  }
+
+  @Test
+  void andFromAStartThatWasFoundInOvertime() {
+    Result result = gate(overdrawnInLastStage(SLOWLY, ENDLESS), (_, _) -> Duration.ofDays(1));
+    assertThat(result.violation().map(Violation::promise)).as(result.report()).contains("solvent");
   }
 
   @Test

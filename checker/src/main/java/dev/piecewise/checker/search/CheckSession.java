@@ -36,6 +36,9 @@ final class CheckSession {
   /** A random run that the model was not found to explain, nor shown not to. Or null. */
   volatile SearchInconclusive unexplained;
 
+  /** Whether a random run has been finished that did not merely look for a start. */
+  volatile boolean hasRunLastStage;
+
   /** Whether runs begin again from the steps that pass probes. */
   boolean aims;
 

@@ -39,7 +39,7 @@ public final class Checker {
   private static final double DRAWN_WHEN_TIMED = 1 / 3.0;
   private static final int DECLARED_FOR_EACH_DRAWN = 8;
   private static final int SCOUTS = 128;
-  private static final int SCOUTS_STEPS = 200;
+  static final int SCOUTS_STEPS = 200;
   private static final int SCOUTS_MESSAGES = 50;
 
   /**
@@ -303,6 +303,12 @@ public final class Checker {
 
   private Result afterGoalSearch(boolean ranToItsEnd) {
     Optional<String> failure = goalSearch.failure(checkSession.coverage, ranToItsEnd);
+    if (failure.isEmpty() && goalSearch.goals().stream().anyMatch(goalTraces::lacksRunFrom)) {
+      goalTraces.runLastStage();
+      if (!checkSession.hasRunLastStage) {
+        failure = Optional.of("its last stage finished no run. Check it without --time");
+      }
+    }
     failure.ifPresent(covered::add);
     return result(failure.isEmpty() ? Verdict.SAMPLED : Verdict.INCONCLUSIVE, null, null);
   }

@@ -4,19 +4,23 @@ import dev.piecewise.checker.Bounds;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.Condition;
 import dev.piecewise.checker.Search;
+import dev.piecewise.checker.View;
 import dev.piecewise.checker.module.ImmutableLists;
 import dev.piecewise.checker.refine.MatchCache;
 import dev.piecewise.checker.step.Choices;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Goals;
+import dev.piecewise.checker.step.InFlightMessage;
 import dev.piecewise.checker.step.Step;
 import dev.piecewise.checker.step.StepInput;
 import dev.piecewise.checker.step.UserCallback;
 import dev.piecewise.checker.trace.Trace;
+import dev.piecewise.checker.world.StepHistory;
 import dev.piecewise.checker.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,12 +39,21 @@ final class GoalRun {
   private final List<Condition> goalsOfStages;
 
   private int stage;
-  private final long[] spentInEarlierStages = new long[Bounds.Limit.values().length];
-  private boolean reached;
-  private boolean outOfBounds;
+  private int stepsBeforeStage;
 
-  /** A run in which a stage has used another's budget may reach a goal, but blames nobody. */
-  private boolean borrowed;
+  /** The copies that deliveries have left, and that are still in flight. */
+  private final List<InFlightMessage> copies = new ArrayList<>();
+
+  /**
+   * The copies that earlier stages made beyond their budgets. A search decides in hindsight that a
+   * delivery left a copy, so a stage may pay for one that was still in flight when it began.
+   */
+  private int unpaidCopies;
+
+  /** Null until the goal is reached. */
+  private StepHistory toGoal;
+
+  private boolean outOfBounds;
 
   private GoalRun(CheckSession checkSession, String goal, World world) {
     this.checkSession = checkSession;
@@ -54,20 +67,20 @@ final class GoalRun {
   }
 
   /**
-   * Whether a trace, perhaps of other code, can be followed to a goal.
+   * The steps to a goal, if a trace, perhaps of other code, can be followed there.
    *
    * @throws Counterexample if it leads to a violation within the check's bounds
    */
-  static boolean reaches(CheckSession checkSession, String goal, Trace trace) {
+  static Optional<List<Step>> stepsTo(CheckSession checkSession, String goal, Trace trace) {
     var matchCache = new MatchCache();
     for (LooseReplay replay : LooseReplay.allOf(trace)) {
       var run = new GoalRun(checkSession, goal, checkSession.newWorld(false, matchCache));
       run.follow(replay);
-      if (run.reached) {
-        return true;
+      if (run.toGoal != null) {
+        return Optional.of(run.toGoal.steps());
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   private void follow(LooseReplay replay) {
@@ -76,7 +89,7 @@ final class GoalRun {
     try {
       replay.follow(world, this::take);
     } catch (Counterexample found) {
-      if (!outOfBounds && !borrowed && !isOverBudgetOfStage()) {
+      if (!outOfBounds && !isOverBudget() && excessCopies() == 0) {
         throw found;
       }
     }
@@ -87,10 +100,10 @@ final class GoalRun {
     var run = new GoalRun(checkSession, goal, checkSession.worldWithoutModel());
     var entries = new ArrayList<Trace.Entry>();
     steps.forEach(step -> entries.add(run.takeAndName(step)));
-    if (!run.reached) {
+    if (run.toGoal == null) {
       run.stepToMark().ifPresent(step -> entries.add(run.takeAndName(step)));
     }
-    return run.reached
+    return run.toGoal != null
         ? Optional.of(new Trace(run.check.name(), "", "", entries))
         : Optional.empty();
   }
@@ -102,7 +115,7 @@ final class GoalRun {
   }
 
   private Optional<Step> stepToMark() {
-    Supplier<World> copies = world.copies();
+    Supplier<World> worlds = world.copies();
     for (StepInput input : world.possible()) {
       if (input.cost() != null && world.spent(input.cost()) >= most(input.cost())) {
         continue;
@@ -111,7 +124,7 @@ final class GoalRun {
           choices != null;
           choices = choices.next()) {
         checkSession.resourceLimits.requireTime();
-        World next = copies.get();
+        World next = worlds.get();
         next.testInvariantsEvery(Integer.MAX_VALUE);
         next.take(input, choices, Step.WHOLE);
         if (hasJustMarked(next)) {
@@ -127,12 +140,12 @@ final class GoalRun {
     // A search makes a cut handler's crash, and the loss of excess messages, part of one move.
     if (world.dyingNode().isEmpty() && !(step.input() instanceof StepInput.Lose)) {
       outOfBounds |=
-          world.history().length() >= stages.stream().mapToLong(GoalRun::mostSteps).sum()
+          world.history().length() - stepsBeforeStage >= mostSteps(stages.get(stage))
               || world.firstFalse(check.constraints()) != null;
     }
     world.take(step);
     outOfBounds |= isOverBudget();
-    borrowed |= isOverBudgetOfStage();
+    trackCopies(step.input());
     if (step.input() instanceof StepInput.DrawSettings) {
       begin(stages.size() - 1);
     }
@@ -141,28 +154,50 @@ final class GoalRun {
     }
   }
 
+  /** In all but copies, for which a later stage may yet pay. */
   private boolean isOverBudget() {
-    return Stream.of(Bounds.Limit.values()).anyMatch(limit -> world.spent(limit) > most(limit));
+    return Stream.of(Bounds.Limit.values())
+        .anyMatch(limit -> limit != Bounds.Limit.DUPLICATES && world.spent(limit) > most(limit));
   }
 
-  private boolean isOverBudgetOfStage() {
-    Bounds own = stages.get(stage).bounds();
-    return Stream.of(Bounds.Limit.values()).anyMatch(limit -> world.spent(limit) > own.most(limit));
+  private int excessCopies() {
+    return Math.max(0, world.spent(Bounds.Limit.DUPLICATES) - most(Bounds.Limit.DUPLICATES));
+  }
+
+  private void trackCopies(StepInput taken) {
+    if (taken instanceof StepInput.Duplicate(InFlightMessage message)) {
+      copies.add(message);
+    }
+    if (!copies.isEmpty()) {
+      var inFlight = new ArrayList<InFlightMessage>();
+      for (int number = 0; number < world.remoteInFlight(); number++) {
+        inFlight.add(world.remoteMessage(number).envelope());
+      }
+      copies.removeIf(copy -> !inFlight.remove(copy));
+    }
   }
 
   private void look() {
-    reached = reached || isAtGoal();
-    if (stage < goalsOfStages.size() && UserCallback.holds(goalsOfStages.get(stage), world)) {
+    if (toGoal == null && excessCopies() == 0 && isAtGoal()) {
+      toGoal = world.history();
+    }
+    if (stage < goalsOfStages.size() && isAtEndOfStage()) {
       begin(stage + 1);
       look();
     }
   }
 
+  private boolean isAtEndOfStage() {
+    Condition end = goalsOfStages.get(stage);
+    int excess = excessCopies();
+    Predicate<View> holds = view -> end.predicate().test(new ViewWithoutCopies(view, excess));
+    return excess <= copies.size() && UserCallback.holds(new Condition(end.name(), holds), world);
+  }
+
   private void begin(int next) {
+    unpaidCopies = excessCopies();
     stage = next;
-    for (Bounds.Limit limit : Bounds.Limit.values()) {
-      spentInEarlierStages[limit.ordinal()] += world.spent(limit);
-    }
+    stepsBeforeStage = world.history().length();
     world.refreshBudgets();
   }
 
@@ -182,13 +217,10 @@ final class GoalRun {
         && state.lastReaction().marks.contains(mark);
   }
 
-  /** Stages pool their budgets, since one may have copied a message of another in hindsight. */
-  private long most(Bounds.Limit limit) {
-    long most = -spentInEarlierStages[limit.ordinal()];
-    for (Search each : stages) {
-      most += each.bounds().most(limit);
-    }
-    return most;
+  /** What the present stage may spend. */
+  private int most(Bounds.Limit limit) {
+    int unpaid = limit == Bounds.Limit.DUPLICATES ? unpaidCopies : 0;
+    return stages.get(stage).bounds().most(limit) - unpaid;
   }
 
   private static long mostSteps(Search search) {

@@ -3,6 +3,7 @@ package dev.piecewise.checker.search;
 import dev.piecewise.checker.Check;
 import dev.piecewise.checker.DamagedTrace;
 import dev.piecewise.checker.Options;
+import dev.piecewise.checker.Search;
 import dev.piecewise.checker.step.Counterexample;
 import dev.piecewise.checker.step.Coverage;
 import dev.piecewise.checker.step.Goals;
@@ -14,6 +15,7 @@ import dev.piecewise.checker.step.ViolationFound;
 import dev.piecewise.checker.step.WorkerPool;
 import dev.piecewise.checker.trace.Trace;
 import dev.piecewise.checker.trace.TraceFile;
+import dev.piecewise.checker.world.StepHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Keeps a run to each goal of one check, from one search to the next. A short search cannot tell a
@@ -36,6 +39,10 @@ public final class GoalTraces {
   /** Ends the name of an empty file, for a goal that was reached by a run that cannot be kept. */
   private static final String NO_RUN = ".no-run";
 
+  /** So many runs stand in for a last stage that the search did not get to. */
+  private static final int RUNS_OF_LAST_STAGE = 4;
+
+  private final CheckSession search;
   private final Check check;
   private final Options options;
   private final Coverage coverage;
@@ -51,7 +58,20 @@ public final class GoalTraces {
   /** The goals that no kept run reaches. Null until those have been tried. */
   private volatile List<String> withoutRun;
 
+  /** The goal at which the last stage begins. Null unless the search is staged. */
+  private final String lastStart;
+
+  /** The steps in which kept runs have reached their goals on this code. */
+  private final Map<String, List<Step>> followed = new HashMap<>();
+
+  private boolean hasTriedLastStage;
+
   GoalTraces(CheckSession search, List<Path> foldersOfAll) {
+    this.search = search;
+    lastStart =
+        search.check.search() instanceof Search.Staged staged
+            ? new Goals(search.check).nameOf(staged)
+            : null;
     check = search.check;
     options = search.options;
     coverage = search.coverage;
@@ -63,7 +83,8 @@ public final class GoalTraces {
   }
 
   /**
-   * Takes the kept runs of the goals that the search has yet to reach, unless that was done.
+   * Takes the kept runs of the goals that the search has yet to reach, and goes on into a last
+   * stage that has had no run, unless that was done.
    *
    * @throws Counterexample if one of them now ends in a violation
    */
@@ -76,15 +97,55 @@ public final class GoalTraces {
               .filter(goal -> folders.stream().noneMatch(folder -> hasRunTo(goal, folder)))
               .toList();
     }
+    runLastStage();
   }
 
   private boolean hasRunTo(String goal, Path folder) {
     try {
       Trace trace = TraceFile.read(folder.resolve(fileNameOf(goal)));
-      return supervised(check, session -> GoalRun.reaches(session, goal, trace), false);
+      Optional<List<Step>> run =
+          supervised(check, session -> GoalRun.stepsTo(session, goal, trace), Optional.empty());
+      run.ifPresent(steps -> followed.put(goal, steps));
+      return run.isPresent();
     } catch (DamagedTrace _) {
       return false;
     }
+  }
+
+  /**
+   * Makes a few runs of a last stage that has had none, if a run to its start is known.
+   *
+   * @throws Counterexample if one ends in a violation
+   */
+  void runLastStage() {
+    if (lastStart == null || search.hasRunLastStage || hasTriedLastStage) {
+      return;
+    }
+    List<Step> toStart = coverage.runsToGoals().getOrDefault(lastStart, followed.get(lastStart));
+    if (toStart != null) {
+      hasTriedLastStage = true;
+      if (supervised(check, session -> finishesARun(session, toStart), false)) {
+        search.hasRunLastStage = true;
+      }
+    }
+  }
+
+  private boolean finishesARun(CheckSession session, List<Step> toStart) {
+    StepHistory start = StepHistory.EMPTY;
+    for (Step step : toStart) {
+      start = start.then(step);
+    }
+    Search last = ((Search.Staged) check.search()).then();
+    Search deep = last.samples() ? last : Search.deep(last.bounds(), 1, Checker.SCOUTS_STEPS);
+    new RandomSearch(session, (Search.Deep) deep, List.of(start), null, 0)
+        .run(RUNS_OF_LAST_STAGE, RUNS_OF_LAST_STAGE);
+    session.requireAllExplained();
+    return session.hasRunLastStage;
+  }
+
+  /** Whether this is the start of a last stage without a run, and so does not count as reached. */
+  boolean lacksRunFrom(String goal) {
+    return goal.equals(lastStart) && !search.hasRunLastStage;
   }
 
   /** After {@link #replay}, the goals that no kept run reaches, nor this search. Thread-safe. */
@@ -92,7 +153,11 @@ public final class GoalTraces {
     List<String> tried = withoutRun;
     return tried == null
         ? List.of()
-        : tried.stream().filter(goal -> !coverage.hasEverReached(goal)).toList();
+        : Stream.concat(
+                tried.stream().filter(goal -> !coverage.hasEverReached(goal)),
+                Stream.ofNullable(lastStart).filter(this::lacksRunFrom))
+            .distinct()
+            .toList();
   }
 
   /** Puts the runs found so far into words, so that little is left for {@link #keep}. */
@@ -147,12 +212,12 @@ public final class GoalTraces {
     return goals.stream().map(it -> folder.resolve(fileNameOf(it))).filter(Files::exists).toList();
   }
 
-  private <T> T supervised(Check followed, Function<CheckSession, T> run, T ifItFails) {
+  private <T> T supervised(Check variant, Function<CheckSession, T> run, T ifItFails) {
     if (resourceLimits.isTimeUp()) {
       return ifItFails;
     }
     try (var workerPool = new WorkerPool(options, staticState)) {
-      var session = new CheckSession(followed, options, workerPool, resourceLimits);
+      var session = new CheckSession(variant, options, workerPool, resourceLimits);
       return workerPool.supervise(() -> run.apply(session));
     } catch (ViolationFound | SearchInconclusive _) {
       return ifItFails;

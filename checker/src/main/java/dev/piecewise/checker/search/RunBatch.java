@@ -211,6 +211,9 @@ final class RunBatch {
         && checkSession.sample.wantsMore()) {
       checkSession.sample.add(world.history().steps());
     }
+    if (counts && owner.goal == null && !checkSession.hasRunLastStage) {
+      checkSession.hasRunLastStage = true;
+    }
     attempts++;
     checkSession.schedules.add(counts ? 1 : 0);
     checkSession.steps.add(taken);

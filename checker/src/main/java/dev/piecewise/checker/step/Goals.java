@@ -46,7 +46,7 @@ public final class Goals {
     return goals.get(names.indexOf(name));
   }
 
-  String nameOf(Object goal) {
+  public String nameOf(Object goal) {
     return names.get(goals.indexOf(goal));
   }
 }

@@ -39,6 +39,10 @@ final class GoalRunArchive implements AutoCloseable {
     if (!Files.exists(file)) {
       file = Path.of(System.getProperty("piecewise.root", "."), NAME);
     }
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      say.accept(file + " is ignored, since it is not a file");
+      return new GoalRunArchive(null);
+    }
     try {
       return new GoalRunArchive(Files.exists(file) ? FileSystems.newFileSystem(file) : null);
     } catch (IOException e) {

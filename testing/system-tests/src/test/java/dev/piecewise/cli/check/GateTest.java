@@ -197,6 +197,12 @@ public class GateTest {
   }
 
   @Test
+  void soIsAFolderInItsPlace() throws Exception {
+    Files.createDirectory(folder.resolve(GoalRunArchive.NAME));
+    assertThat(check(AGES).get("verdict").asText()).isEqualTo("pass");
+  }
+
+  @Test
   void aPartialSampleIsNamedAndCountsForNoOtherRun() throws Exception {
     addFarCheck();
     assertThat(check(null, "--save-goal-runs", "--verdicts", "other").get("verdict").asText())
