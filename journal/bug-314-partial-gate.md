@@ -18,7 +18,7 @@
 **Fix.** `GoalTraces` keeps those runs. At half time the gate follows the runs of the goals that it still misses, as loosely as `replay --update` does, and within today's budgets of faults, steps and constraints.
 If one fails, its check gets up to twelve even shares of the time, to find another. The runs that a seed draws are unchanged. Every violation is now replayed whole.
 
-**A failed attempt.** Each stage of a staged search was first held to its own budget. Then 36 of 719 runs failed on the very code that had made them, probably because a later stage copies a message of an earlier one in hindsight. With pooled budgets 2 of 715 do. Such a run is not kept.
+**A failed attempt.** Each stage of a staged search was first held to its own budget. Then 36 of 719 runs failed on the very code that had made them, probably because a later stage copies a message of an earlier one in hindsight. With pooled budgets 2 of 715 do. Such a run is not kept. The pooling was itself a bug, [B500](bug-500-stages-pool-budgets.md).
 
 **Results,** on three cores with `--all --time 160s`:
 
