@@ -508,8 +508,9 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       cut = PipelineCut.MEMORY;
-      // One that hears of the cut gives up, and sends no rest on another connection.
-      if (requestBacklog.isInsideTransaction() && !timer.mustHearOfACut()) {
+      // One that hears of the cut gives up its MULTI, but may go on without its WATCH.
+      if (requestBacklog.isWatching()
+          || (requestBacklog.isInsideMulti() && !timer.mustHearOfACut())) {
         evictedTransaction = new EvictedTransaction(requestBacklog.isInsideMulti(), library);
         reader.keepOnlyNames();
       } else {

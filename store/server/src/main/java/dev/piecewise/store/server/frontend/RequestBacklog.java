@@ -234,6 +234,10 @@ final class RequestBacklog {
     return insideMulti || watching;
   }
 
+  boolean isWatching() {
+    return watching;
+  }
+
   boolean isInsideMulti() {
     return insideMulti;
   }

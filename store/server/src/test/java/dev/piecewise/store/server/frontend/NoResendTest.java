@@ -186,6 +186,20 @@ class NoResendTest {
     assertThat(client.replies.getLast()).startsWith("INDOUBT");
   }
 
+  /** B498. After a cut it would reconnect, and send its EXEC without the WATCH. */
+  @Test
+  void butItIsNotCutOffUnderAWatch() {
+    var client = new VirtualClient();
+    client.send("CLIENT SETINFO LIB-NAME redis-py; SET a 1; WATCH a");
+    client.pass(2_000);
+    client.clients.evict(client.channel);
+    client.pass(2_000);
+    client.send("GET a");
+
+    assertThat(client.channel.isOpen()).isTrue();
+    assertThat(client.replies.getLast()).contains("send UNWATCH");
+  }
+
   /** B485. It reads only once it has written all. */
   @ParameterizedTest
   @CsvSource({"40, 20000", "50, 1500"})
