@@ -1099,17 +1099,17 @@ Independent tests read the changed tests of each group. All were as strict or st
 
 ## The fixes of B466 and later
 
-An independent test read every change to an existing test, check or rule since c8e0243c, up to b96a1857. None hides a failing fault test. All were as strict or stricter, but for these.
+An independent test read every change to an existing test, check or rule since c8e0243c, up to b7e666d0. None hides a failing fault test. All were as strict or stricter, but for these.
 
 | Change | Judgement |
 |---|---|
-| `TableRules` held a chunk to its rule only if the step deleted a range | Slightly weaker |
-| `SurvivorInMidCopyTest` passed if the copy won its race | Weaker in reach than the script that it replaced |
+| `TableRules` held a chunk to its rule only if the step deleted a range | Slightly weaker. Mended: the rule holds for any step that writes a row |
+| `SurvivorInMidCopyTest` passed if the copy won its race | Weaker in reach than the script that it replaced. Mended: it sets its scene again |
 | `ClientAccessTest` expected `reset` to end logins though the password stayed | Reversed on purpose (B480). That was promised only for `off` and `DELUSER` |
 | `ClientTimerTest` expected 4,000 refusals within 4.5 s, and now a cut within 2.5 s | Reversed on purpose (B486). Stricter in time, at a cost in availability |
 | A case of `MissedStartsTest` asserted the rest of B399 | Replaced by a stricter one |
 | Four cases of `GoalTracesTest` and `GateTest` expected a pass with a goal that cannot be reached | That was B314. They have the same assertions on a rare goal, or expect no pass |
-| `NodeMessagesTest` exempts `RetractVote` | As strict for the old messages. No check delivers the new one |
+| `NodeMessagesTest` exempts `RetractVote` and `KeepCopy` | As strict for the old messages. No check delivers the new ones |
 | The scripts of B429 and B255 are deleted | `UncertainOutcomeTest` demands more, on another scene. Only a unit test replaces the second |
 
 It also read some older changes. `lease.earlier-clone`, which had been narrowed after it failed, has its full form again, and the system is fixed. `CursorCipherTest` scans a crowded slot at both versions again, with a fixed secret.
@@ -1117,4 +1117,4 @@ It also read some older changes. `lease.earlier-clone`, which had been narrowed 
 
 ## Not yet reviewed
 
-The changes to tests after b96a1857.
+The changes to tests after b7e666d0. `BeyondTheMachineTest.aConstantTableIsNotComparedAtEachReadInALoop` relied on B493, and now counts in a static field, with the same limits.
