@@ -110,10 +110,17 @@ public record MarkHistory(
     return new MarkHistory(starts, coversBelow, place, Standing.OLD, disk, isErased);
   }
 
-  /** The directory has logged its last start, which has replaced every mark that it lost. */
+  /**
+   * The directory has logged its last start, which has replaced every mark that it lost. A copy's
+   * replicas were lost too, so it has no need of the marks that its original goes on to make.
+   */
   MarkHistory logged() {
-    long covered =
-        isErased || standing == Standing.OLD ? Math.max(coversBelow, lastSerial()) : coversBelow;
+    long covered = coversBelow;
+    if (isErased || standing == Standing.OLD) {
+      covered = Math.max(covered, lastSerial());
+    } else if (standing == Standing.REPLACED && starts.size() > 1) {
+      covered = Math.max(covered, starts.get(starts.size() - 2).serial() + 1);
+    }
     return new MarkHistory(starts, covered, place, Standing.ORIGINAL, disk, false);
   }
 }
