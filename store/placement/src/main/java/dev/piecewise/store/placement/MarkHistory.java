@@ -48,6 +48,9 @@ public record MarkHistory(
 
   private static final int MOST_STARTS = 16;
 
+  /** No start makes so many marks, and {@link #marksBeyond} can still add them up. */
+  private static final long ENDLESS_COUNT = Long.MAX_VALUE / (4 * MOST_STARTS);
+
   public MarkHistory {
     starts = List.copyOf(starts);
   }
@@ -115,12 +118,16 @@ public record MarkHistory(
    * replicas were lost too, so it has no need of the marks that its original goes on to make.
    */
   MarkHistory logged() {
-    long covered = coversBelow;
-    if (isErased || standing == Standing.OLD) {
-      covered = Math.max(covered, lastSerial());
-    } else if (standing == Standing.REPLACED && starts.size() > 1) {
-      covered = Math.max(covered, starts.get(starts.size() - 2).serial() + 1);
-    }
-    return new MarkHistory(starts, covered, place, Standing.ORIGINAL, disk, false);
+    long covered =
+        isErased || standing == Standing.OLD ? Math.max(coversBelow, lastSerial()) : coversBelow;
+    List<DiskMark> reached =
+        standing == Standing.REPLACED && !isErased
+            ? starts.stream().map(it -> it.serial() < lastSerial() ? pastItsEnd(it) : it).toList()
+            : starts;
+    return new MarkHistory(reached, covered, place, Standing.ORIGINAL, disk, false);
+  }
+
+  private static DiskMark pastItsEnd(DiskMark mark) {
+    return new DiskMark(mark.node(), mark.serial(), mark.start(), ENDLESS_COUNT, mark.disk());
   }
 }

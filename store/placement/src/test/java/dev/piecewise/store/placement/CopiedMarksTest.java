@@ -26,6 +26,7 @@ class CopiedMarksTest {
   void itIsStillBehindItsOwnMarksAndLacksAnUnknownStart() {
     assertThat(loggedAt(7).covers(new DiskMark(0, 40, 2, 1))).isFalse();
     assertThat(loggedAt(7).lacksStart(30)).isTrue();
+    assertThat(loggedAt(7).lacksStart(10)).isTrue();
   }
 
   @Test
