@@ -11,7 +11,6 @@ Its replicas were refilled, so a wrong answer takes two such nodes, moved in tur
 
 **Cost.** A copy that lacks a start of which the directory never heard restarts once, and is refilled again.
 
-**What is left.** A disk that was erased or found old knows no starts before its own, so it cannot miss one. If originals that have run on beside their clones are all refilled in that way before the share returns, nothing tells them afterwards.
-They have then already served without the share, which is [the rest of B237](bug-237-replaced-majority.md).
+**What is left.** A disk that was erased or found old knows no starts before its own, so it cannot miss one. That is [B503](bug-503-an-original-forgets-its-clone.md).
 
 **Test.** `MissedStartTest.aPeerShowsThatToAFolderWhichWasCopied`.

@@ -151,6 +151,11 @@ final class DiskMarks {
     }
   }
 
+  /** No witness has a start that the disk lacks. */
+  void forgetOldStarts() {
+    history = history.withoutOldStarts();
+  }
+
   /** The directory has logged this start, so the disk is now the node's own. */
   void onLogged() {
     history = history.logged();

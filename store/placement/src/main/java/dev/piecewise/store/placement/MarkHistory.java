@@ -46,7 +46,10 @@ public record MarkHistory(
     OLD
   }
 
-  private static final int MOST_STARTS = 16;
+  private static final int USUAL_STARTS = 16;
+
+  /** For a node that restarts again and again, and never reads the witness. */
+  private static final int MOST_STARTS = 1_024;
 
   /** No start makes so many marks, and {@link #marksBeyond} can still add them up. */
   private static final long ENDLESS_COUNT = Long.MAX_VALUE / (4 * MOST_STARTS);
@@ -93,9 +96,24 @@ public record MarkHistory(
     var later = new ArrayList<>(starts);
     later.removeIf(own -> own.start() == mark.start());
     later.add(mark);
-    long forgotten = later.size() > MOST_STARTS ? later.removeFirst().serial() + 1 : 0;
+    return withLast(MOST_STARTS, later);
+  }
+
+  /** This also hides every earlier start that the disk lacks, so there must be none. */
+  MarkHistory withoutOldStarts() {
+    return withLast(USUAL_STARTS, starts);
+  }
+
+  private MarkHistory withLast(int most, List<DiskMark> all) {
+    int first = Math.max(0, all.size() - most);
+    long forgotten = first == 0 ? 0 : all.get(first - 1).serial() + 1;
     return new MarkHistory(
-        later, Math.max(coversBelow, forgotten), place, standing, disk, isErased);
+        all.subList(first, all.size()),
+        Math.max(coversBelow, forgotten),
+        place,
+        standing,
+        disk,
+        isErased);
   }
 
   MarkHistory coveringUpTo(long serial) {

@@ -262,6 +262,9 @@ final class RestartCheck {
     }
     // Without a witness, nothing would tell a rival to stop.
     mayHaveRival &= !witness(topology).equals(Witness.NONE);
+    if (witness(topology).equals(Witness.NONE)) {
+      marks.forgetOldStarts();
+    }
     if (ticksLeft > 0 || hasPassed()) {
       return;
     }
@@ -345,6 +348,10 @@ final class RestartCheck {
     }
     asked = null;
     problem = Optional.empty();
+    if (reply instanceof Witness.Contents read
+        && marks.covers(marksIn(read, context.self().node()))) {
+      marks.forgetOldStarts();
+    }
     switch (reply) {
       case Witness.Contents contents when !isOnRecord() -> {
         return compare(contents, topology, context);

@@ -490,6 +490,31 @@ class RestartCheckTest {
     assertLostAndThenListed();
   }
 
+  /** B503. */
+  @Test
+  void aDiskForgetsStartsOnlyOnceTheWitnessHasShownNoneThatItLacks() {
+    node.rules = RestartRules.AFTER_A_STOP;
+    var unseen = new DiskMark(recorded.node(), recorded.serial() + 1, -77, 5, recorded.disk());
+    DiskMark logged = recorded;
+    for (int restart = 0; restart < 40; restart++) {
+      node.restart();
+      hearDirectory(Optional.of(logged));
+      logged = node.reported().orElseThrow();
+    }
+    Map<Bytes, Object> disk = node.snapshot();
+    assertThat(((MarkHistory) disk.get(DirectoryRows.MARKS)).starts()).hasSize(41);
+
+    node.restart();
+    hearWitness(FOUNDING, logged);
+    passWithTheWitness(1);
+    assertThat(((MarkHistory) node.snapshot().get(DirectoryRows.MARKS)).starts()).hasSize(17);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.CURRENT);
+
+    node.restartOn(disk);
+    hearWitness(FOUNDING, unseen, logged);
+    assertThat(node.status().disk()).isEqualTo(DiskVerdict.OLD);
+  }
+
   private DiskMark restartTwiceBehindAStart() {
     node.rules = RestartRules.AFTER_A_STOP;
     node.restart();
