@@ -577,6 +577,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B470 | [A later start hid a clone's from the peer that had seen it](bug-470-a-later-start-hides-a-clone.md) | Fixed |
 | B471 | [A process on a copied folder never missed a start](bug-471-a-copied-folder-misses-no-start.md) | Fixed |
 | B472 | [`status` advised bringing back a witness that was there](bug-472-advice-for-a-stale-record.md) | Fixed |
+| B473 | [A woken original made its copy count as an old disk](bug-473-an-original-ages-its-copy.md) | Fixed for copies; open for a snapshot in the same place |
 | B474 | [State in a static `ThreadLocal`, and in most of the JDK's classes, passed unseen](bug-474-static-thread-local.md) | Fixed |
 | B475 | [A kept run vouched for a goal though it broke the model or a step rule](bug-475-kept-run-without-model.md) | Fixed |
 | B476 | [`check` printed an error of `find` after an edit](bug-476-launcher-prints-an-error-of-find.md) | Fixed |
@@ -601,3 +602,4 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B500 | [A kept run vouches for a goal that a staged search can no longer reach](bug-500-stages-pool-budgets.md) | Fixed |
 | B501 | [The gate passes a staged check whose last stage never ran](bug-501-last-stage-never-ran.md) | Fixed |
 | B502 | [`check` crashes if `goal-runs.zip` is a folder](bug-502-archive-is-a-folder.md) | Fixed |
+| B503 | [One original that forgot its clone was enough](bug-503-an-original-forgets-its-clone.md) | Fixed for restarts; open for an erased disk |

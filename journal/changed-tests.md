@@ -1117,4 +1117,4 @@ It also read some older changes. `lease.earlier-clone`, which had been narrowed 
 
 ## Not yet reviewed
 
-The changes to tests after b7e666d0. `BeyondTheMachineTest.aConstantTableIsNotComparedAtEachReadInALoop` relied on B493, and now counts in a static field, with the same limits.
+The changes to tests after b7e666d0. `LogSalvageTest` failed once because a random salt spelt the value that it meant to damage; it now looks for that value only in its block's payload. `BeyondTheMachineTest.aConstantTableIsNotComparedAtEachReadInALoop` relied on B493, and now counts in a static field, with the same limits.

@@ -65,7 +65,7 @@ class LogSalvageTest {
   @Test
   void damageToTheLastBlockTakesNothingFromItsOtherOwners() throws IOException {
     byte[] bytes = write(false);
-    bytes[new String(bytes, ISO_8859_1).indexOf("a3")] ^= 1;
+    damageA3(bytes);
     Files.write(file(), bytes);
     Map<String, String> expected = Map.of("a", "a1", "b", "b3", "c", "c2");
     assertThat(salvage(new HashSet<>())).isEqualTo(expected);
@@ -84,7 +84,7 @@ class LogSalvageTest {
   @Test
   void aDroppedWriteIsLoggedOnceWithItsOwner() throws IOException {
     byte[] bytes = write(false);
-    bytes[new String(bytes, ISO_8859_1).indexOf("a3")] ^= 1;
+    damageA3(bytes);
     Files.write(file(), bytes);
     assertThat(loggedByARecovery()).contains("The last block of " + file(), "writes of [a]");
     assertThat(loggedByARecovery()).isEmpty();
@@ -114,7 +114,7 @@ class LogSalvageTest {
   @Test
   void damageBeforeATornBlockThatLacksItsHeaderIsNotTakenForTorn() throws IOException {
     byte[] bytes = write(true);
-    bytes[new String(bytes, ISO_8859_1).indexOf("a3")] ^= 1;
+    damageA3(bytes);
     Arrays.fill(bytes, 4 * PAGE_BYTES, 4 * PAGE_BYTES + 512, (byte) 0);
     Files.write(file(), bytes);
     assertThat(salvage(new HashSet<>())).isEqualTo(Map.of("b", "b3", "c", "c2"));
@@ -133,6 +133,12 @@ class LogSalvageTest {
     Path file = folder.resolve("%016x.log".formatted(1));
     Files.writeString(file, Files.readString(file, ISO_8859_1).replace("a3", "a4"), ISO_8859_1);
     assertThat(salvage(new HashSet<>())).isEqualTo(Map.of("b", "b3", "c", "c2"));
+  }
+
+  /** Headers have a random salt, which may spell anything, so it looks only in the payload. */
+  private static void damageA3(byte[] file) {
+    int payload = BLOCKS.size() * PAGE_BYTES + Segment.BLOCK_HEADER_BYTES;
+    file[new String(file, ISO_8859_1).indexOf("a3", payload)] ^= 1;
   }
 
   private static Set<String> ownersOfByte(int at) {
