@@ -598,7 +598,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed |
 | B493 | [A static counter passed behind one of the JDK's wrappers](bug-493-static-behind-a-wrapper.md) | Fixed |
 | B494 | [A check that only read some of the JDK's objects was inconclusive](bug-494-static-constants-refused.md) | Fixed, but for locks |
-| B498 | [An evicted redis-py sent its `EXEC` without its `WATCH`](bug-498-a-cut-loses-a-watch.md) | Fixed |
+| B498 | [An evicted redis-py went on outside its transaction](bug-498-a-cut-loses-a-watch.md) | Fixed |
 | B500 | [A kept run vouches for a goal that a staged search can no longer reach](bug-500-stages-pool-budgets.md) | Fixed |
 | B501 | [The gate passes a staged check whose last stage never ran](bug-501-last-stage-never-ran.md) | Fixed |
 | B502 | [`check` crashes if `goal-runs.zip` is a folder](bug-502-archive-is-a-folder.md) | Fixed |

@@ -4,10 +4,10 @@
 
 **Cause.** [B486](bug-486-asyncio-pipeline-runs-again.md) evicts such a client so that its write ends before its timer. But inside a `MULTI` the node went on to the `EXEC`, and since [B482](bug-482-evicted-client-is-read-without-end.md) only as the client read. It reads nothing until its write has ended.
 
-**Fix.** A redis-py that has sent a plain write is evicted in the same way inside a `MULTI` as outside, [but not under a `WATCH`](bug-498-a-cut-loses-a-watch.md). Its input is thrown away, and it gets the line on which it gives up. It then sends nothing on another connection, so the reason for [B405](bug-405-eviction-runs-half-a-multi.md)'s rule does not apply to it.
+**Fix.** That of [B485](bug-485-evicted-writers-hang.md): the rest of the transaction is read, whatever replies wait. After its `EXEC` the input is thrown away, and redis-py gets the line on which it gives up. The finder's script passes.
 
-**Not chosen.** Only to read on, as [B485](bug-485-evicted-writers-hang.md) does. The rest of a transaction also waits for the requests before it, which a fault can delay while the timer runs.
+**A failed attempt** (2d36ae0a). redis-py was cut off at once, inside its transaction too. That was [B498](bug-498-a-cut-loses-a-watch.md), and is undone.
 
-**Cost.** Such a client's evicted transaction raises `InvalidResponse`, which leaves it in doubt, where it got `-REFUSED`.
+**What remains.** The rest of a transaction waits for the requests before it, which a fault can delay while the timer runs. So does a rest of over 10,000 commands on a node that owes nearly all its memory. These belong to the rests of B486 and B380.
 
 **Test.** `NoResendTest.redisPyIsNotHeldUpForTheRestOfItsTransaction`.

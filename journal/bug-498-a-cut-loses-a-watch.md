@@ -1,9 +1,11 @@
-# B498: an evicted redis-py sent its `EXEC` without its `WATCH`
+# B498: an evicted redis-py went on outside its transaction
 
-**Found by** an independent test of [B484](bug-484-evicted-pipeline-runs-twice.md)'s fix, which caused it. 305d4910 has it too, since it closes any evicted client. A confirmed `INCRBY` was overwritten by a transaction that had watched its key.
+**Found by** an independent test of the first fix of [B484](bug-484-evicted-pipeline-runs-twice.md), which caused it. A confirmed `INCRBY` was overwritten by a transaction that had watched its key. 305d4910 does that too, since it closes any evicted client.
 
-**Cause.** That fix cut redis-py off inside any transaction. But only a lost connection makes it forget that it watches, and `InvalidResponse` does not. A program that repeated the failed read reconnected unseen, and so did the health check of `redis.asyncio` over TLS.
+**Cause.** That fix cut redis-py off inside any transaction, on the belief that it then gives up. But `InvalidResponse` does not make it forget that it watches, so a program that repeated the failed read reconnected unseen. And over TLS, `redis.asyncio` sees the close before the line, and retries on a new connection.
 
-**Fix.** Under a `WATCH`, redis-py is evicted as any client is: it keeps its connection, and everything is refused until the transaction ends. A pipeline that watches is never sent again, so B484 does not return.
+**A failed attempt** (7b536193). It was cut off only in a `MULTI` without a `WATCH`. A `MULTI` that `redis.asyncio` sent command by command then ran its credit without its debit.
 
-**Test.** `NoResendTest.butItIsNotCutOffUnderAWatch`.
+**Fix.** The special case is deleted. redis-py keeps its connection until its transaction ends, as any client does, and nothing of that runs.
+
+**Test.** `NoResendTest.butItIsNotCutOffInsideIt`.

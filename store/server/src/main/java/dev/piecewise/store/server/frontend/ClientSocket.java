@@ -508,9 +508,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       cut = PipelineCut.MEMORY;
-      // One that hears of the cut gives up its MULTI, but may go on without its WATCH.
-      if (requestBacklog.isWatching()
-          || (requestBacklog.isInsideMulti() && !timer.mustHearOfACut())) {
+      if (requestBacklog.isInsideTransaction()) {
         evictedTransaction = new EvictedTransaction(requestBacklog.isInsideMulti(), library);
         reader.keepOnlyNames();
       } else {

@@ -234,10 +234,6 @@ final class RequestBacklog {
     return insideMulti || watching;
   }
 
-  boolean isWatching() {
-    return watching;
-  }
-
   boolean isInsideMulti() {
     return insideMulti;
   }

@@ -176,28 +176,31 @@ class NoResendTest {
     }
   }
 
-  /** B484. Its timer runs meanwhile, and the line keeps it from sending anything again. */
+  /** B484. Its timer runs meanwhile, and it reads nothing until its write has ended. */
   @Test
   void redisPyIsNotHeldUpForTheRestOfItsTransaction() {
     var client = evictedAndNotReading("CLIENT SETINFO LIB-NAME redis-py; MULTI; INCR a", 50);
-    client.sendBytes("INCR a\r\n".repeat(20_000));
+    client.sendBytes("INCR a\r\n".repeat(5_000));
+    assertThat(client.channel.config().isAutoRead()).isTrue();
+    client.sendBytes("EXEC\r\n" + "INCR a\r\n".repeat(20_000));
 
     assertThat(client.channel.config().isAutoRead()).isTrue();
     assertThat(client.replies.getLast()).startsWith("INDOUBT");
   }
 
-  /** B498. After a cut it would reconnect, and send its EXEC without the WATCH. */
-  @Test
-  void butItIsNotCutOffUnderAWatch() {
+  /** B498. After a cut it may reconnect, and go on outside its transaction. */
+  @ParameterizedTest
+  @CsvSource({"WATCH a, send UNWATCH", "MULTI, QUEUED"})
+  void butItIsNotCutOffInsideIt(String beginning, String reply) {
     var client = new VirtualClient();
-    client.send("CLIENT SETINFO LIB-NAME redis-py; SET a 1; WATCH a");
+    client.send("CLIENT SETINFO LIB-NAME redis-py; SET a 1; " + beginning);
     client.pass(2_000);
     client.clients.evict(client.channel);
     client.pass(2_000);
     client.send("GET a");
 
     assertThat(client.channel.isOpen()).isTrue();
-    assertThat(client.replies.getLast()).contains("send UNWATCH");
+    assertThat(client.replies.getLast()).contains(reply);
   }
 
   /** B485. It reads only once it has written all. */
