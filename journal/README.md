@@ -595,7 +595,7 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B489 | [A node that is starved of CPU answers Redisson too late](bug-489-late-replies-under-overload.md) | Open |
 | B490 | [A node that started on a full disk ended](bug-490-a-start-on-a-full-disk.md) | Fixed |
 | B491 | [A backup waited for good for a shard that `recover` had dropped](bug-491-a-backup-waits-for-a-dropped-shard.md) | Fixed |
-| B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed |
+| B492 | [State in an enum's constant passed, unless the handler named the constant](bug-492-state-in-an-enum-constant.md) | Fixed, but for field updaters |
 | B493 | [A static counter passed behind one of the JDK's wrappers](bug-493-static-behind-a-wrapper.md) | Fixed |
 | B494 | [A check that only read some of the JDK's objects was inconclusive](bug-494-static-constants-refused.md) | Fixed, but for locks |
 | B498 | [An evicted redis-py went on outside its transaction](bug-498-a-cut-loses-a-watch.md) | Fixed |
@@ -603,3 +603,5 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B501 | [The gate passes a staged check whose last stage never ran](bug-501-last-stage-never-ran.md) | Fixed |
 | B502 | [`check` crashes if `goal-runs.zip` is a folder](bug-502-archive-is-a-folder.md) | Fixed |
 | B503 | [One original that forgot its clone was enough](bug-503-an-original-forgets-its-clone.md) | Fixed for restarts; open for an erased disk |
+| B504 | [A class that the agent cannot rewrite is not watched, and its check passes](bug-504-an-unwatched-class-passes.md) | Open |
+| B505 | [A repair can fill a small disk, and its node then stands still](bug-505-a-repair-fills-the-disk.md) | Open |

@@ -20,4 +20,4 @@ A disk that was erased or found old stops comparing earlier marks once the direc
 **What is left.** A snapshot at the original's own address and path keeps its logs, so for it such marks are real evidence. If its original wakes, and it restarts before they are pruned, it counts as old. With another disk lost, the shard then waits for `recover`, where 305d4910 serves.
 To cover those marks once the lease is outwaited was not built: a replaced process may still acknowledge its leader's writes, and the marks are what shows that the snapshot lacks them. It would have to wait until leaders have cleared all the snapshot's replicas. `woken-original-ages-a-disk-clone.py` is expected to fail.
 
-**Test.** `CopiedMarksTest`. The tester's script passes on real processes.
+**Test.** `CopiedMarksTest`. The finder's script passes on real processes.

@@ -12,3 +12,5 @@ To compare the constants that a snapshot meets would have missed those that a ha
 **Cost.** A hook at each such access. The agent reads the class file of each field's owner once.
 
 **Tests.** In `BeyondTheMachineTest`, `howeverTheHandlerCameByTheConstant`, `andWhicheverFieldOfItChanges` and `butAnEnumsTableMayBeRead`.
+
+**What remains.** A field that is written only through a field updater or a `VarHandle` has no such access, and passes. An independent test found that. To count a constant as read when it is handed to one was not tried. `enum-field-set-by-an-updater-passes.py` is expected to fail.

@@ -1115,6 +1115,15 @@ An independent test read every change to an existing test, check or rule since c
 It also read some older changes. `lease.earlier-clone`, which had been narrowed after it failed, has its full form again, and the system is fixed. `CursorCipherTest` scans a crowded slot at both versions again, with a fixed secret.
 `store.electors.aimed-anew` had come to pass whenever the move's aim left out a survivor. It now demands in that case a leader whose voters are all trusted, which is a fair replacement. `DrivenGroup` and `OrderlyCloseTest` are as strict.
 
+Another read the changes up to b09725fe, and found one weaker. `NoResendTest.redisPyIsNotHeldUpForTheRestOfItsTransaction` came with the first fix of B484, and had 20,000 commands inside its `MULTI`. That fix was undone, and it has 5,000. The first form fails, which is the remainder on B484's page.
+`LogSalvageTest` had failed because a random salt spelt the value that it meant to damage. It now looks only in its block's payload, and is as strict.
+
 ## Not yet reviewed
 
-The changes to tests after b7e666d0. `LogSalvageTest` failed once because a random salt spelt the value that it meant to damage; it now looks for that value only in its block's payload. `BeyondTheMachineTest.aConstantTableIsNotComparedAtEachReadInALoop` relied on B493, and now counts in a static field, with the same limits.
+Three tests each failed once in a whole run, and their set-ups were changed. None was reproduced, so each cause is by reading.
+
+| Test | Cause | Change |
+|---|---|---|
+| `MissedStartTest` | `Scenes.unmount` moves the share. A node that had just found its record then wrote its mark into the empty mount point | `Scenes.mount` forgives files of the first half second, and still fails on later ones |
+| `SurvivorInMidCopyTest` | It counted the before-image's bursts as the copy's, and so stopped the copy before the payer | It counts from the first chunk |
+| `ChangedMembersTest` | The joiner was killed before it had noted where the witness is, so it could not learn of a removal. On a quiet machine it lives for 1.0 to 1.2 s, and notes that after 1 s | It waits for that note. The window of a second stays, and is in the known issues |

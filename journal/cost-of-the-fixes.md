@@ -41,6 +41,19 @@ With [the history of commits](bug-242-lost-list.md) too:
 
 The medians are 8% more CPU, 5% more at the p99, and 13% more bytes written (9,562 for a commit against 8,483). One run of the new code missed the limit of 50 ms. The host took 2.5 of its cores on average, against 0.2 at most in the others.
 
+With all the fixes:
+
+| Commit | Committed a second | p50 | p99 | p99.9 | Longest | Worst hot account's p99 | CPU µs | Changes of leader | Seconds waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 305d4910 | 30,081 | 13.1 | 34.1 | 48 | 90 | 40 | 586 | 0 | 70 |
+| b09725fe | 30,034 | 13.2 | 34.7 | 48 | 78 | 41 | 626 | 0 | 6 |
+| 305d4910 | 30,006 | 12.2 | 31.0 | 43 | 72 | 37 | 571 | 0 | 9 |
+| b09725fe | 30,109 | 13.3 | 34.3 | 48 | 77 | 40 | 624 | 2 | 23 |
+| 305d4910 | 30,083 | 11.6 | 28.4 | 40 | 62 | 34 | 534 | 1 | 3 |
+| b09725fe | 30,104 | 13.0 | 33.6 | 47 | 85 | 40 | 623 | 0 | 4 |
+
+The medians are 9% more CPU, 11% more at the p99, and 14% more bytes written (9,674 against 8,488). Every run kept the limits. The ranges of CPU and of bytes no longer overlap, and those of the p99 still do.
+
 Higher rates, and a single replica, were not timed.
 
 ## Availability, set-up and formats
@@ -58,7 +71,7 @@ Higher rates, and a single replica, were not timed.
 | [Clients' timers](bug-249-pipeline-outlasts-its-timer.md) | The tail of a slow pipeline from Redisson or go-redis is refused |
 | [Users](bug-263-late-grant.md) | Cluster version 2. A starting node refuses until it knows the users, in an open cluster too |
 | [A hung disk](bug-287-a-hung-disk-keeps-its-vote.md) | A shard with two such members refuses reads too |
-| [Undoing a copy](bug-388-half-a-copy-has-half-a-transfer.md) | A replica that had rows needs room for them twice while it copies |
+| [Undoing a copy](bug-388-half-a-copy-has-half-a-transfer.md) | A replica that had rows needs up to five times their room while it copies ([B505](bug-505-a-repair-fills-the-disk.md)) |
 | [Restored ids](bug-389-a-restore-has-no-history.md) | Eight shards or more, and one on each node, store every restored id |
 | [Uncommitted votes](bug-429-an-uncommitted-yes.md) | One more row for each part that aborts after a yes |
 | [`redis.asyncio`](bug-486-asyncio-pipeline-runs-again.md) | A full node cuts redis-py's largest bulk loads |

@@ -3,7 +3,9 @@ package dev.piecewise.store.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piecewise.store.client.Reply;
+import dev.piecewise.store.contracts.placement.Witness;
 import dev.piecewise.store.server.node.ClusterConfig;
+import dev.piecewise.store.server.witness.WitnessLocation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,5 +89,9 @@ class ChangedMembersTest {
     nodes.run(0, "remove", 2).succeeds();
     nodes.kill(2);
     nodes.awaitAllUp();
+    // A node notes this once a second, and the steps above can take less.
+    nodes.await(
+        "the joiner has noted where the witness is",
+        () -> !WitnessLocation.storedIn(nodes.data(JOINER)).equals(Witness.NONE));
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -78,8 +79,20 @@ final class Scenes {
     Files.createDirectory(witness);
   }
 
-  /** Fails if anything was written to the mount point. */
+  /**
+   * Fails if anything was written to the mount point. But a move, unlike a real unmount, does not
+   * wait for the writes that are under way, so those of its first moment are forgiven.
+   */
   static void mount(Path witness) throws IOException {
+    Instant settled =
+        Files.readAttributes(witness, BasicFileAttributes.class)
+            .creationTime()
+            .toInstant()
+            .plusMillis(500);
+    for (Path file : filesIn(witness)) {
+      assertThat(Files.getLastModifiedTime(file).toInstant()).as("%s", file).isBefore(settled);
+      Files.delete(file);
+    }
     Files.delete(witness);
     Files.move(unmounted(witness), witness);
   }

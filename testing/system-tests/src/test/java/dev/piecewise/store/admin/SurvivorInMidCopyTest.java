@@ -131,9 +131,11 @@ class SurvivorInMidCopyTest {
       Snapshot.putBack(old, cluster.data(2));
       cluster.start(2);
       until(() -> logOf(cluster, 2).exactFrom() > 0);
+      // The before-image has had bursts of its own.
+      long earlier = cluster.marks("table copy throttled", 2);
       until(
           () ->
-              cluster.marks("table copy throttled", 2) >= BURSTS_TO_THE_PAYER
+              cluster.marks("table copy throttled", 2) - earlier >= BURSTS_TO_THE_PAYER
                   || logOf(cluster, 2).applied() > paid);
       List.of(0, 1).forEach(cluster::kill);
     }
