@@ -605,3 +605,5 @@ Independent reviews found B1 to B75 at faa236d, and the rest while they attacked
 | B503 | [One original that forgot its clone was enough](bug-503-an-original-forgets-its-clone.md) | Fixed for restarts; open for an erased disk |
 | B504 | [A class that the agent cannot rewrite is not watched, and its check passes](bug-504-an-unwatched-class-passes.md) | Open |
 | B505 | [A repair can fill a small disk, and its node then stands still](bug-505-a-repair-fills-the-disk.md) | Open |
+| B506 | [A mark that is under way at an unmount lands on the mount point](bug-506-a-mark-on-the-mount-point.md) | Open |
+| B507 | [A node that is killed just after it has joined does not know its witness](bug-507-a-joiner-without-its-witness.md) | Open |

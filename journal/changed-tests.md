@@ -1118,12 +1118,12 @@ It also read some older changes. `lease.earlier-clone`, which had been narrowed 
 Another read the changes up to b09725fe, and found one weaker. `NoResendTest.redisPyIsNotHeldUpForTheRestOfItsTransaction` came with the first fix of B484, and had 20,000 commands inside its `MULTI`. That fix was undone, and it has 5,000. The first form fails, which is the remainder on B484's page.
 `LogSalvageTest` had failed because a random salt spelt the value that it meant to damage. It now looks only in its block's payload, and is as strict.
 
-## Not yet reviewed
+## Three races in set-ups
 
-Three tests each failed once in a whole run, and their set-ups were changed. None was reproduced, so each cause is by reading.
+Three tests each failed once in a whole run, and their set-ups were changed. None was reproduced, so each cause is by reading. An independent review read the changes.
 
-| Test | Cause | Change |
-|---|---|---|
-| `MissedStartTest` | `Scenes.unmount` moves the share. A node that had just found its record then wrote its mark into the empty mount point | `Scenes.mount` forgives files of the first half second, and still fails on later ones |
-| `SurvivorInMidCopyTest` | It counted the before-image's bursts as the copy's, and so stopped the copy before the payer | It counts from the first chunk |
-| `ChangedMembersTest` | The joiner was killed before it had noted where the witness is, so it could not learn of a removal. On a quiet machine it lives for 1.0 to 1.2 s, and notes that after 1 s | It waits for that note. The window of a second stays, and is in the known issues |
+| Test | Cause | Change | Judgement |
+|---|---|---|---|
+| `MissedStartTest` | A node had just found the witness's record when the share was unmounted | `Scenes.mount` forgives marks of the first half second | Weaker for all its callers. The race is the store's own ([B506](bug-506-a-mark-on-the-mount-point.md)) |
+| `SurvivorInMidCopyTest` | Probably it counted the before-image's bursts as the copy's, and stopped the copy before the payer | It counts from the first chunk | As strict. But the sizes explain the failure only if chunks came twice, so a fault of `keep` is not excluded |
+| `ChangedMembersTest` | The joiner lives for 1.0 to 1.2 s, and notes where the witness is after 1 s | It waits for that note | The same assertions, but it avoids a bug ([B507](bug-507-a-joiner-without-its-witness.md)) |

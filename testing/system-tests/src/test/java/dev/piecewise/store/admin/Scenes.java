@@ -80,8 +80,8 @@ final class Scenes {
   }
 
   /**
-   * Fails if anything was written to the mount point. But a move, unlike a real unmount, does not
-   * wait for the writes that are under way, so those of its first moment are forgiven.
+   * Fails if anything was written to the mount point, but for a mark that was under way at the
+   * unmount (B506).
    */
   static void mount(Path witness) throws IOException {
     Instant settled =
@@ -90,6 +90,7 @@ final class Scenes {
             .toInstant()
             .plusMillis(500);
     for (Path file : filesIn(witness)) {
+      assertThat(file).hasExtension("start");
       assertThat(Files.getLastModifiedTime(file).toInstant()).as("%s", file).isBefore(settled);
       Files.delete(file);
     }
