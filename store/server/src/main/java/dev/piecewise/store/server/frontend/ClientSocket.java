@@ -661,7 +661,7 @@ final class ClientSocket extends SimpleChannelInboundHandler<ByteBuf> {
     return pipeline == null
         ? Store.Request.NO_DEADLINE
         : pipeline.dueMillis(
-            InputAge.clockOf(channel).getAsLong(), arrivedMillis, unparsedInput.refusalMillis());
+            InputAge.clockOf(channel).getAsLong(), arrivedMillis, unparsedInput.refusalMillis() + Long.parseLong(System.getenv().getOrDefault("LAGK", "0")) * InputAge.lagOf(channel));
   }
 
   private void takeOwnTurn() {

@@ -62,6 +62,11 @@ final class InputAge extends ChannelDuplexHandler {
     return age == null ? 0 : age.arrivedMillis;
   }
 
+  static long lagOf(Channel channel) {
+    InputAge age = channel.pipeline().get(InputAge.class);
+    return age == null ? 0 : age.pauses.lagMillis();
+  }
+
   static boolean satOutAPause(long arrivedMillis, Channel channel) {
     InputAge age = channel.pipeline().get(InputAge.class);
     return age != null && arrivedMillis < age.pauses.pausedUntilMillis();

@@ -29,8 +29,24 @@ final class PauseDetector {
   }
 
   ScheduledFuture<?> watch(ScheduledExecutorService loop) {
-    return loop.scheduleWithFixedDelay(
-        this::pausedUntilMillis, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    return loop.scheduleWithFixedDelay(this::tick, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private final ThreadLocal<long[]> lag = ThreadLocal.withInitial(() -> new long[2]);
+
+  private void tick() {
+    long[] it = lag.get();
+    long now = nowMillis();
+    long late = it[0] == 0 ? 0 : now - it[0] - PERIOD_MILLIS;
+    it[1] = Math.max(late, it[1] - (now - it[0]) / 10);
+    it[1] = Math.max(0, it[1]);
+    it[0] = now;
+    if (late > 50) System.err.println("LAG " + Thread.currentThread().getName() + " " + late);
+    var _ = pausedUntilMillis();
+  }
+
+  long lagMillis() {
+    return lag.get()[1];
   }
 
   long nowMillis() {
